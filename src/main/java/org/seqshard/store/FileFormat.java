@@ -14,9 +14,11 @@ import java.util.zip.CRC32C;
  * The frame of every stored file. All numbers are little-endian.
  *
  * <pre>
- * header  64 bytes: magic (8), kind (4), format version (4), zeros
- * body    whatever the kind's writer put there
- * footer  4 bytes: CRC-32C of header and body
+ * header     64 bytes: magic (8), kind (4), format version (4), zeros
+ * body       whatever the kind's writer put there
+ * checksums  4 bytes for each block of the body, of which the last may be short:
+ *            its CRC-32C, exclusive-or its number
+ * footer     4 bytes: CRC-32C of all before it
  * </pre>
  *
  * A file's name is the first 128 bits of the SHA-256 of all of it, in hex.
@@ -30,17 +32,20 @@ public final class FileFormat {
 
   public static final HashFunction DIGEST = Hashing.sha256();
 
+  /** The unit in which a body is checked. Its checksums add 1.6% to a file. */
+  public static final int BLOCK_BYTES = 256;
+
   /** "seqshard" in ASCII. */
   static final long MAGIC = 0x6472_6168_7371_6573L;
 
   /** The one format version that all kinds of file share. */
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   static final int HEADER_BYTES = 64;
   static final int FOOTER_BYTES = 4;
 
   private static final int NAME_BYTES = 16;
-  private static final int CHECKSUM_STEP_BYTES = 1 << 20;
+  private static final int CHECKSUM_STEP_BYTES = 1 << 14;
 
   private FileFormat() {}
 
@@ -51,9 +56,11 @@ public final class FileFormat {
 
   static int checksum(MemorySegment bytes) {
     var crc = new CRC32C();
-    for (long at = 0; at < bytes.byteSize(); at += CHECKSUM_STEP_BYTES) {
-      crc.update(
-          bytes.asSlice(at, Math.min(CHECKSUM_STEP_BYTES, bytes.byteSize() - at)).asByteBuffer());
+    byte[] copy = new byte[CHECKSUM_STEP_BYTES];
+    for (long at = 0; at < bytes.byteSize(); at += copy.length) {
+      int step = (int) Math.min(copy.length, bytes.byteSize() - at);
+      MemorySegment.copy(bytes, BYTE, at, copy, 0, step);
+      crc.update(copy, 0, step);
     }
     return (int) crc.getValue();
   }

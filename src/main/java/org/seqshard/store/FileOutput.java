@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.seqshard.store.FileFormat.FOOTER_BYTES;
 import static org.seqshard.store.FileFormat.HEADER_BYTES;
 
+import com.carrotsearch.hppc.cursors.IntCursor;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -16,6 +17,7 @@ public final class FileOutput implements AutoCloseable {
   private final FileKind kind;
   private final ByteBuffer buffer = ByteBuffer.allocate(1 << 17).order(LITTLE_ENDIAN);
   private final CRC32C checksum = new CRC32C();
+  private final BlockChecksums blocks = new BlockChecksums();
   private long flushedBytes;
 
   FileOutput(PendingFile file, FileKind kind) {
@@ -25,7 +27,7 @@ public final class FileOutput implements AutoCloseable {
     buffer.position(HEADER_BYTES);
   }
 
-  /** The offset in {@link StoredFile#body} of the next byte written. */
+  /** The offset in the body of the next byte written. */
   public long position() {
     return flushedBytes + buffer.position() - HEADER_BYTES;
   }
@@ -65,6 +67,13 @@ public final class FileOutput implements AutoCloseable {
   /** Ends the file and puts it in its store. */
   public FileRef finish() {
     flush();
+    for (IntCursor block : blocks.finish()) {
+      if (!buffer.hasRemaining()) {
+        drain();
+      }
+      buffer.putInt(block.value);
+    }
+    drain();
     file.write(buffer.putInt((int) checksum.getValue()).flip());
     return FileRef.newBuilder()
         .setName(file.publish())
@@ -81,6 +90,11 @@ public final class FileOutput implements AutoCloseable {
   }
 
   private void flush() {
+    blocks.add(buffer.array(), flushedBytes == 0 ? HEADER_BYTES : 0, buffer.position());
+    drain();
+  }
+
+  private void drain() {
     checksum.update(buffer.array(), 0, buffer.position());
     flushedBytes += buffer.position();
     file.write(buffer.flip());

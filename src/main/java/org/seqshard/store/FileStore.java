@@ -92,7 +92,8 @@ public final class FileStore {
     checked.remove(ref.getName());
     StoredFile file;
     try {
-      file = new StoredFile(ref, path(ref.getName()));
+      // After a failed check the next open verifies what is on the disk, which may be a new copy.
+      file = new StoredFile(ref, path(ref.getName()), () -> checked.remove(ref.getName()));
     } catch (NoSuchFileException e) {
       throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + ref.getName() + " here.", e);
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package org.seqshard.store;
 
+import static org.seqshard.store.FileFormat.BLOCK_BYTES;
 import static org.seqshard.store.FileFormat.FOOTER_BYTES;
 import static org.seqshard.store.FileFormat.HEADER_BYTES;
 import static org.seqshard.store.FileFormat.INT;
@@ -11,42 +12,117 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.FileRef;
 
-/** A mapped file. It stays readable while it is reachable, even once deleted. Thread-safe. */
+/**
+ * A mapped file. It stays readable while it is reachable, even once deleted. Thread-safe.
+ *
+ * <p>Its bytes can change at any time, since the system reads dropped pages from the disk again. So
+ * each request checks what it reads, and keeps for later requests only copies on the heap. Offsets
+ * are the writer's positions. A check that fails throws UNAVAILABLE.
+ */
 public final class StoredFile {
   private final FileRef ref;
   private final File file;
   private final long modifiedMillis;
   private final MemorySegment whole;
+  private final MemorySegment body;
+  private final MemorySegment checksums;
+  private final Runnable onDamage;
+  private volatile boolean foundDamaged;
 
-  StoredFile(FileRef ref, Path path) throws IOException {
+  StoredFile(FileRef ref, Path path, Runnable onDamage) throws IOException {
     this.ref = ref;
     this.file = path.toFile();
     this.modifiedMillis = file.lastModified();
+    this.onDamage = onDamage;
     try (var channel = FileChannel.open(path)) {
       this.whole = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
     }
+    // A file too short for its frame gets an empty body, and fails in damage().
+    long start = Math.min(HEADER_BYTES, whole.byteSize());
+    long framed = Math.max(0, whole.byteSize() - HEADER_BYTES - FOOTER_BYTES);
+    long blocks = Math.ceilDiv(framed, BLOCK_BYTES + Integer.BYTES);
+    this.body = whole.asSlice(start, Math.max(0, framed - blocks * Integer.BYTES));
+    this.checksums = whole.asSlice(start + body.byteSize(), framed - body.byteSize());
   }
 
   public FileRef ref() {
     return ref;
   }
 
-  /** What the writer wrote; offsets in it are the writer's positions. */
-  public MemorySegment body() {
-    return whole.asSlice(HEADER_BYTES, whole.byteSize() - HEADER_BYTES - FOOTER_BYTES);
+  /** How many bytes the writer wrote. */
+  public long size() {
+    return body.byteSize();
   }
 
-  /** The file with its frame, for copying. */
+  /** A stretch, checked now. It is for this request only. */
+  public MemorySegment read(long offset, long bytes) {
+    check(offset, bytes);
+    return body.asSlice(offset, bytes);
+  }
+
+  /** All that the writer wrote, checked now. It is for this request only. */
+  public MemorySegment readAll() {
+    return read(0, size());
+  }
+
+  public int readInt(long offset) {
+    check(offset, Integer.BYTES);
+    return body.get(INT, offset);
+  }
+
+  public long readLong(long offset) {
+    check(offset, Long.BYTES);
+    return body.get(LONG, offset);
+  }
+
+  /** Checks the blocks that a stretch touches, at about 40 ns each, and allocates nothing. */
+  public void check(long offset, long bytes) {
+    Objects.checkFromIndexSize(offset, bytes, body.byteSize());
+    for (long block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + bytes; block++) {
+      int expected = checksums.get(INT, block * Integer.BYTES);
+      int actual = BlockChecksums.of(body, block);
+      if (expected != actual) {
+        throw damaged(block, expected, actual);
+      }
+    }
+  }
+
+  /** For loops that {@link #check} each stretch themselves before an answer depends on it. */
+  public MemorySegment unchecked() {
+    return body;
+  }
+
+  /** Unchecked. Use {@link #read}. */
+  public MemorySegment body() {
+    return body;
+  }
+
+  /** The file with its frame, unchecked: whoever receives a copy verifies it. */
   public MemorySegment whole() {
     return whole;
   }
 
-  /** False once anything has written to the file or deleted it. Costs one system call. */
+  /**
+   * False once a check has failed, or anything has written to the file or deleted it. Costs one
+   * system call.
+   */
   public boolean untouched() {
-    return file.lastModified() == modifiedMillis;
+    return !foundDamaged && file.lastModified() == modifiedMillis;
+  }
+
+  private SeqshardException damaged(long block, int expected, int actual) {
+    foundDamaged = true;
+    onDamage.run();
+    return new SeqshardException(
+        ErrorCode.UNAVAILABLE,
+        "File %s is damaged: expected checksum %08x for block %d, found %08x."
+            .formatted(file, expected, block, actual));
   }
 
   /** Reads the whole file, and says what is wrong with it, if anything. */

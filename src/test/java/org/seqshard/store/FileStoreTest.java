@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -43,7 +44,7 @@ class FileStoreTest {
 
     var store = FileStore.durable(folder);
 
-    assertArrayEquals(content(), store.open(ref).body().toArray(FileFormat.BYTE));
+    assertArrayEquals(content(), store.open(ref).readAll().toArray(FileFormat.BYTE));
     assertEquals(
         "rw-------",
         PosixFilePermissions.toString(Files.getPosixFilePermissions(store.path(ref.getName()))));
@@ -102,6 +103,36 @@ class FileStoreTest {
     assertFalse(file.untouched());
     var error = assertThrows(SeqshardException.class, () -> store.open(ref));
     assertTrue(error.getMessage().contains(ref.getName()), error.getMessage());
+    assertFalse(store.has(ref.getName()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 255, 256, 257, 131_008, 131_009, 9_000_000})
+  void bodyOfAnySizePassesItsChecks(int size) {
+    var store = FileStore.scratch(folder);
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    try (FileOutput out = store.create(FileKind.TEXT)) {
+      out.write(bytes);
+
+      assertArrayEquals(bytes, store.open(out.finish()).readAll().toArray(FileFormat.BYTE));
+    }
+  }
+
+  @Test
+  void silentFlipFailsOnlyReadsOfItsBlockAndThenTheFileIsDropped() {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    StoredFile file = store.open(ref);
+
+    BitRot.flip(store.path(ref.getName()), (FileFormat.HEADER_BYTES + 1000) * 8L);
+
+    file.check(0, 768);
+    file.check(1024, 5000);
+    assertTrue(store.holds(ref));
+    var error = assertThrows(SeqshardException.class, () -> file.readLong(761));
+    assertEquals(ErrorCode.UNAVAILABLE, error.code());
+    assertFalse(store.holds(ref));
     assertFalse(store.has(ref.getName()));
   }
 
