@@ -88,12 +88,32 @@ public final class StoredFile {
       int expected = checksums.get(INT, block * Integer.BYTES);
       int actual = BlockChecksums.of(body, block);
       if (expected != actual) {
-        throw damaged(block, expected, actual);
+        throw damaged(
+            "expected checksum %08x for block %d, found %08x".formatted(expected, block, actual));
       }
     }
   }
 
-  /** For loops that {@link #check} each stretch themselves before an answer depends on it. */
+  /** Checks the whole file, frame and all, faster than {@link #readAll} does. */
+  public void checkWhole() {
+    Optional<String> damage = damage();
+    if (damage.isPresent()) {
+      throw damaged(damage.get());
+    }
+  }
+
+  /**
+   * Starts the load of the checksum that a {@link #check} at this offset will need. Keep the
+   * result, or the compiler drops the load.
+   */
+  public int touchChecksum(long offset) {
+    return checksums.get(INT, offset / BLOCK_BYTES * Integer.BYTES);
+  }
+
+  /**
+   * For loops that {@link #check} each stretch themselves before an answer depends on it, and for
+   * structures with checksums of their own. It starts at a multiple of 64 bytes.
+   */
   public MemorySegment unchecked() {
     return body;
   }
@@ -116,19 +136,18 @@ public final class StoredFile {
     return !foundDamaged && file.lastModified() == modifiedMillis;
   }
 
-  private SeqshardException damaged(long block, int expected, int actual) {
+  /** Notes that the file is damaged, so that it gets replaced, and returns the error to throw. */
+  public SeqshardException damaged(String how) {
     foundDamaged = true;
     onDamage.run();
     return new SeqshardException(
-        ErrorCode.UNAVAILABLE,
-        "File %s is damaged: expected checksum %08x for block %d, found %08x."
-            .formatted(file, expected, block, actual));
+        ErrorCode.UNAVAILABLE, "File " + file + " is damaged: " + how + ".");
   }
 
   /** Reads the whole file, and says what is wrong with it, if anything. */
   Optional<String> damage() {
-    long size = file.length();
-    if (size != ref.getBytes() || size != whole.byteSize()) {
+    long size = whole.byteSize();
+    if (size != ref.getBytes()) {
       return Optional.of("expected %d bytes, found %d".formatted(ref.getBytes(), size));
     }
     int expected = whole.get(INT, size - FOOTER_BYTES);
