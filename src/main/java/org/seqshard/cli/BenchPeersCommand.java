@@ -6,11 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.seqshard.bench.peers.Comparison;
+import org.seqshard.bench.peers.Comparison.Plan;
 import org.seqshard.bench.peers.Figure;
 import org.seqshard.bench.peers.MeteredCluster;
+import org.seqshard.bench.peers.Race;
 import org.seqshard.bench.peers.Shell;
 import org.seqshard.cli.local.ClusterFolder;
 import org.seqshard.cli.local.LocalCluster;
@@ -30,13 +34,25 @@ import picocli.CommandLine.Option;
     footer = "%nThe full size is: --size 50M --peer-samples 64 --samples 1064 --seconds 15")
 final class BenchPeersCommand implements Callable<Integer> {
   private static final int UNRELATED_SAMPLES = 4;
-  private static final int TRAFFIC_TIMES = 3;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "RACE",
+      description = "Some of motifs, census, repeats, join, load, traffic and size.")
+  private Set<Race> races = EnumSet.allOf(Race.class);
 
   @Option(
       names = "--peer-samples",
       paramLabel = "N",
       description = "Samples that both sides search (${DEFAULT-VALUE}).")
   private int peerSamples = 16;
+
+  @Option(
+      names = "--bowtie-samples",
+      paramLabel = "N",
+      description = "Run bowtie on only the first N of those, and check only their hits.")
+  private int bowtieSamples = Integer.MAX_VALUE;
 
   @Option(
       names = "--samples",
@@ -64,37 +80,31 @@ final class BenchPeersCommand implements Callable<Integer> {
 
   private final List<List<Object>> rows = new ArrayList<>();
 
-  private interface Steps {
-    void take(Comparison comparison) throws IOException;
-  }
-
   @Override
   public Integer call() throws IOException {
     SettingsOptions.require("--peer-samples", peerSamples, 1, 1000);
     SettingsOptions.require("--samples", samples, peerSamples + 1, 100_000);
     SettingsOptions.require("--seconds", seconds, 1, 3600);
     SettingsOptions.require("--nodes", nodes, settings.settings().getMinCopies(), 100);
+    SettingsOptions.require("--bowtie-samples", bowtieSamples, 1, Integer.MAX_VALUE);
     Cohort cohort = cohortOptions.cohort();
-    compare(
-        cohort,
-        peerSamples,
-        comparison -> {
-          comparison.race(Duration.ofSeconds(seconds));
-          comparison.growTo(samples);
-          comparison.serveTraffic(Duration.ofSeconds(seconds).multipliedBy(TRAFFIC_TIMES));
-          comparison.weigh();
-        });
+    compare(cohort, plan(races, peerSamples, samples));
     CohortSpec spec = cohort.spec();
-    if (!spec.unrelated()) {
+    if (races.contains(Race.SIZE) && !spec.unrelated()) {
       var unrelated =
           new CohortSpec(spec.seed(), spec.bases(), spec.chromosomes(), spec.fragmented(), true);
-      compare(new Cohort(unrelated), UNRELATED_SAMPLES, Comparison::weigh);
+      compare(new Cohort(unrelated), plan(Set.of(Race.SIZE), UNRELATED_SAMPLES, UNRELATED_SAMPLES));
     }
     Terminal.table(Figure.COLUMNS, rows);
     return ExitCode.OK;
   }
 
-  private void compare(Cohort cohort, int shared, Steps steps) throws IOException {
+  private Plan plan(Set<Race> some, int shared, int all) {
+    return new Plan(
+        some, shared, Math.min(bowtieSamples, shared), all, Duration.ofSeconds(seconds));
+  }
+
+  private void compare(Cohort cohort, Plan plan) throws IOException {
     Path scratch = Files.createTempDirectory(parent, "seqshard-peers");
     var folder = new ClusterFolder(Files.createDirectory(scratch.resolve("cluster")));
     try (var cluster = new LocalCluster(folder)) {
@@ -106,11 +116,11 @@ final class BenchPeersCommand implements Callable<Integer> {
           throw new SeqshardException(
               ErrorCode.BAD_INPUT, "Install bowtie (1) and bedtools first.");
         }
-        System.err.printf("Indexing %d samples with bowtie-build and with seqshard.%n", shared);
+        System.err.printf("Indexing %d samples.%n", plan.peerSamples());
         cluster.up(nodes, port, settings.arguments(), false);
         try (var client = new Client(folder.urls(), folder.token())) {
           var metered = new MeteredCluster(client, cluster.processes());
-          steps.take(new Comparison(metered, cohort, shared, scratch.resolve("files"), this::note));
+          new Comparison(metered, cohort, plan, scratch.resolve("files"), this::note).run();
         }
       } finally {
         Runtime.getRuntime().removeShutdownHook(onInterrupt);

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.bench.LoadGenerator;
 import org.seqshard.bench.Report;
 import org.seqshard.bench.Schedule;
@@ -18,44 +21,82 @@ import org.seqshard.synth.CohortFiles;
 public final class Comparison {
   private static final int BATCH_SAMPLES = 200;
   private static final int CENSUSES_A_SECOND = 1000;
+  private static final int TRAFFIC_TIMES = 3;
+
+  /**
+   * What to compare.
+   *
+   * @param peerSamples how many both sides search
+   * @param bowtieSamples how many of those bowtie really does; its cost is scaled up to all
+   * @param samples how many there are after all loads
+   */
+  public record Plan(
+      Set<Race> races, int peerSamples, int bowtieSamples, int samples, Duration time) {
+    boolean hasAny(Race... some) {
+      return Stream.of(some).anyMatch(races::contains);
+    }
+  }
 
   private final MeteredCluster cluster;
   private final Cohort cohort;
+  private final Plan plan;
   private final Consumer<Figure> figures;
   private final Baseline baseline;
-  private final double bowtieMegabasesASecond;
-  private final double bowtieBytesABase;
+  private @Nullable Double bowtieMegabasesASecond;
+  private @Nullable Double bowtieBytesABase;
   private int loaded;
 
   /** Writes the first samples into the folder, and has both sides index those files. */
   public Comparison(
-      MeteredCluster cluster, Cohort cohort, int samples, Path folder, Consumer<Figure> figures)
+      MeteredCluster cluster, Cohort cohort, Plan plan, Path folder, Consumer<Figure> figures)
       throws IOException {
     this.cluster = cluster;
     this.cohort = cohort;
+    this.plan = plan;
     this.figures = figures;
-    Path sheet = CohortFiles.write(cohort, 0, samples, folder);
+    Path sheet = CohortFiles.write(cohort, 0, plan.peerSamples, folder);
     baseline =
         new Baseline(
-            new Shell(folder), IntStream.range(0, samples).mapToObj(Cohort::name).toList());
-    double bowtie = baseline.buildIndexes();
+            new Shell(folder),
+            IntStream.range(0, plan.bowtieSamples).mapToObj(Cohort::name).toList());
     cluster.load(SampleSheet.read(sheet).samples());
-    loaded = samples;
-    long bases = cluster.settled().bases();
-    bowtieMegabasesASecond = bases / 1e6 / bowtie;
-    bowtieBytesABase = (double) baseline.indexBytes() / bases;
+    loaded = plan.peerSamples;
+    if (plan.hasAny(Race.MOTIFS, Race.CENSUS, Race.REPEATS, Race.LOAD, Race.SIZE)) {
+      double seconds = baseline.buildIndexes();
+      double bases = (double) cluster.settled().bases() * plan.bowtieSamples / loaded;
+      bowtieMegabasesASecond = bases / 1e6 / seconds;
+      bowtieBytesABase = baseline.indexBytes() / bases;
+    }
   }
 
-  public void race(Duration time) throws IOException {
-    var races = new Races(cluster, baseline, cohort, time);
-    figures.accept(races.motifBatch());
-    figures.accept(races.oneCensus());
-    races.repeats().forEach(figures);
-    figures.accept(races.regionJoin());
+  public void run() throws IOException {
+    var _ = cluster.settled();
+    var races = new Races(cluster, baseline, cohort, plan.peerSamples, plan.time);
+    if (plan.hasAny(Race.MOTIFS)) {
+      figures.accept(races.motifBatches());
+    }
+    if (plan.hasAny(Race.CENSUS)) {
+      figures.accept(races.oneCensus());
+    }
+    if (plan.hasAny(Race.REPEATS)) {
+      races.repeats().forEach(figures);
+    }
+    if (plan.hasAny(Race.JOIN)) {
+      figures.accept(races.regionJoin());
+    }
+    if (plan.hasAny(Race.LOAD, Race.TRAFFIC, Race.SIZE)) {
+      growTo(plan.samples);
+    }
+    if (plan.hasAny(Race.TRAFFIC)) {
+      serveTraffic(plan.time.multipliedBy(TRAFFIC_TIMES));
+    }
+    if (plan.hasAny(Race.SIZE)) {
+      weigh();
+    }
   }
 
   /** Streams further batches, so our side also pays for making the samples. */
-  public void growTo(int samples) {
+  private void growTo(int samples) {
     while (loaded < samples) {
       int batch = Math.min(BATCH_SAMPLES, samples - loaded);
       long before = cluster.settled().bases();
@@ -66,13 +107,13 @@ public final class Comparison {
     }
   }
 
-  public void weigh() {
+  private void weigh() {
     Work work = cohort.spec().unrelated() ? Work.UNRELATED_SIZE : Work.RELATED_SIZE;
     figures.accept(new Figure(work, loaded, cluster.bytesABase(), bowtieBytesABase));
   }
 
   /** The warm-up is a run of its own, so that its CPU time is left out. */
-  public void serveTraffic(Duration time) throws IOException {
+  private void serveTraffic(Duration time) throws IOException {
     LoadGenerator warmUp = generator(time, 1);
     warmUp.run(_ -> {});
     requireRight(warmUp);

@@ -1,10 +1,8 @@
 package org.seqshard.bench.peers;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.seqshard.client.Call;
@@ -49,23 +47,22 @@ public record MeteredCluster(Client client, List<ProcessHandle> nodes) {
     return status.ranges().stream().mapToDouble(ClusterStatus.Range::bytes).sum() / status.bases();
   }
 
-  /**
-   * Repeats a query for a while, requires the expected rows each time, and returns the CPU seconds
-   * of one. Only the checking is left out.
-   */
-  double repeat(String sql, RowSet expected, Duration time, String work) {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    long end = System.nanoTime() + time.toNanos();
-    double before = cpuSeconds();
-    long checkingNanos = 0;
-    int rounds = 0;
-    do {
-      byte[] answer = client.query(sql).bytes();
-      long checkStart = threads.getCurrentThreadCpuTime();
-      RowSet.ofAnswer(new String(answer, UTF_8)).require(expected, work);
-      checkingNanos += threads.getCurrentThreadCpuTime() - checkStart;
-      rounds++;
-    } while (System.nanoTime() < end);
-    return (cpuSeconds() - before - checkingNanos / 1e9) / rounds;
+  /** The mean cost and size of some answers. */
+  record Mean(double cpuSeconds, double rows) {}
+
+  /** Asks each question and requires the expected rows. Only the checking is left out. */
+  Mean ask(Iterator<Question> questions) throws IOException {
+    double leftOut = cpuSeconds();
+    double rows = 0;
+    int asked = 0;
+    for (; questions.hasNext(); asked++) {
+      Question question = questions.next();
+      var digest = new AnswerDigest(question.samples());
+      client.query(question.sql()).copyTo(digest);
+      digest.digested().require(question.expected(), question.work());
+      leftOut += digest.cpuSeconds();
+      rows += digest.rows();
+    }
+    return new Mean((cpuSeconds() - leftOut) / asked, rows / asked);
   }
 }

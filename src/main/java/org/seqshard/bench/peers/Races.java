@@ -1,9 +1,12 @@
 package org.seqshard.bench.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -11,6 +14,7 @@ import java.util.stream.Stream;
 import org.seqshard.bench.Census;
 import org.seqshard.bench.NodeConnection;
 import org.seqshard.bench.peers.Figure.Work;
+import org.seqshard.bench.peers.MeteredCluster.Mean;
 import org.seqshard.client.Client;
 import org.seqshard.synth.Cohort;
 import org.seqshard.synth.Motifs;
@@ -18,6 +22,7 @@ import org.seqshard.synth.Motifs;
 /** The queries that both sides answer, while both hold the same samples. */
 final class Races {
   private static final int BATCH_MOTIFS = 10_000;
+  private static final int MAX_BATCHES = 10;
   private static final int REPEAT_MOTIFS = 20;
   private static final int CENSUSES = 31;
   private static final Duration PATIENCE = Duration.ofMinutes(1);
@@ -28,45 +33,60 @@ final class Races {
   private final Motifs motifs;
   private final Duration time;
   private final int samples;
-  private final SplittableRandom random;
+  private final int bowtieSamples;
 
-  /** Each of our queries warms up for the time, and is then measured for as long. */
-  Races(MeteredCluster cluster, Baseline baseline, Cohort cohort, Duration time) {
+  /** Each race draws from the start, so it asks the same whichever others are run. */
+  private final long seed;
+
+  /** Each of our queries warms up for the time, and is then measured for about as long. */
+  Races(MeteredCluster cluster, Baseline baseline, Cohort cohort, int samples, Duration time) {
     this.cluster = cluster;
     this.baseline = baseline;
-    this.samples = baseline.samples().size();
+    this.samples = samples;
+    this.bowtieSamples = baseline.samples().size();
     this.motifs = new Motifs(cohort, samples);
     this.time = time;
-    this.random = new SplittableRandom(cohort.spec().seed());
+    this.seed = cohort.spec().seed();
   }
 
-  Figure motifBatch() throws IOException {
-    List<String> batch = distinct(BATCH_MOTIFS, () -> motifs.singleCopy(random));
-    double bowtie = baseline.search(batch);
-    double ours = measure(HITS + matching(batch), RowSet.of(baseline.hits()), "the motif batch");
-    return new Figure(
-        Work.MOTIF_BATCH, samples, 1e6 * ours / batch.size(), 1e6 * bowtie / batch.size());
+  /** No batch is asked twice: neither those of the warm-up nor those that are measured. */
+  Figure motifBatches() throws IOException {
+    var random = new SplittableRandom(seed);
+    Supplier<List<String>> fresh = () -> distinct(BATCH_MOTIFS, () -> motifs.singleCopy(random));
+    List<Question> batches = new ArrayList<>();
+    double bowtie = 0;
+    long asked = 0;
+    while (batches.size() < Math.min(MAX_BATCHES, time.toSeconds())) {
+      List<String> batch = fresh.get();
+      bowtie += baseline.search(batch) * samples / bowtieSamples;
+      batches.add(question("a batch of motifs", HITS + matching(batch), baseline.hits()));
+      asked += batch.size();
+    }
+    cluster.ask(
+        during(() -> new Question("the warm-up", HITS + matching(fresh.get()), RowSet.NONE, 0)));
+    double ours = cluster.ask(batches.iterator()).cpuSeconds() * batches.size();
+    return new Figure(Work.MOTIF_BATCH, samples, 1e6 * ours / asked, 1e6 * bowtie / asked);
   }
 
   List<Figure> repeats() throws IOException {
+    var random = new SplittableRandom(seed);
     List<String> batch = distinct(REPEAT_MOTIFS, () -> motifs.repeat(random));
-    double bowtie = baseline.search(batch);
-    RowSet hits = RowSet.of(baseline.hits());
-    double counting =
-        measure(
-            "SELECT sample, count(*)" + matching(batch) + " GROUP BY sample",
-            RowSet.of(baseline.counts()),
-            "counted repeats");
-    double listing = measure(HITS + matching(batch), hits, "listed repeats");
-    double nanosAHit = 1e9 / hits.rows();
+    double bowtieSeconds = baseline.search(batch);
+    Question hits = question("listed repeats", HITS + matching(batch), baseline.hits());
+    String count = "SELECT sample, count(*)" + matching(batch) + " GROUP BY sample";
+    Mean counting = measure(question("counted repeats", count, baseline.counts()));
+    Mean listing = measure(hits);
+    double bowtie = 1e9 * bowtieSeconds / hits.expected().rows();
+    double nanosAHit = 1e9 / listing.rows();
     return List.of(
-        new Figure(Work.REPEATS_COUNTED, samples, counting * nanosAHit, bowtie * nanosAHit),
-        new Figure(Work.REPEATS_LISTED, samples, listing * nanosAHit, bowtie * nanosAHit));
+        new Figure(Work.REPEATS_COUNTED, samples, counting.cpuSeconds() * nanosAHit, bowtie),
+        new Figure(Work.REPEATS_LISTED, samples, listing.cpuSeconds() * nanosAHit, bowtie));
   }
 
   /** The median wait over motifs that were never asked before. Both sides' files are in memory. */
   Figure oneCensus() throws IOException {
-    List<Census> censuses = Stream.generate(this::freshCensus).limit(CENSUSES).toList();
+    var random = new SplittableRandom(seed);
+    List<Census> censuses = Stream.generate(() -> freshCensus(random)).limit(CENSUSES).toList();
     List<Shell.Run> pipelines = new ArrayList<>();
     for (Census census : censuses) {
       pipelines.add(baseline.census(census));
@@ -76,7 +96,7 @@ final class Races {
     try (var node = new NodeConnection(client.nodes().getFirst(), client.credentials(), PATIENCE)) {
       long warm = System.nanoTime() + time.multipliedBy(2).toNanos();
       while (System.nanoTime() < warm) {
-        var _ = node.query(freshCensus().sql(), () -> false);
+        var _ = node.query(freshCensus(random).sql(), () -> false);
       }
       for (int i = 0; i < CENSUSES; i++) {
         String sql = censuses.get(i).sql();
@@ -86,7 +106,9 @@ final class Races {
         if (reply.status() != 200) {
           throw new IllegalStateException("A census failed: " + reply.body());
         }
-        RowSet.ofAnswer(reply.body()).require(RowSet.of(pipelines.get(i).output().lines()), sql);
+        var digest = new AnswerDigest(bowtieSamples);
+        digest.write(reply.body().getBytes(UTF_8));
+        digest.digested().require(RowSet.of(pipelines.get(i).output().lines()), sql);
       }
     }
     List<Double> theirs = pipelines.stream().map(run -> 1e3 * run.waitSeconds()).toList();
@@ -94,10 +116,10 @@ final class Races {
         Work.ONE_CENSUS,
         samples,
         Quantiles.median().compute(ours),
-        Quantiles.median().compute(theirs));
+        bowtieSamples < samples ? null : Quantiles.median().compute(theirs));
   }
 
-  private Census freshCensus() {
+  private Census freshCensus(SplittableRandom random) {
     String motif = motifs.singleCopyIn(Cohort.PROMOTER, random);
     return new Census(Census.Kind.FRESH, motif, Cohort.PROMOTER, List.of());
   }
@@ -105,19 +127,28 @@ final class Races {
   Figure regionJoin() throws IOException {
     double millions = (baseline.gather(Cohort.PEAK) + baseline.gather(Cohort.GENE)) / 1e6;
     double bedtools = baseline.join(Cohort.PEAK, Cohort.GENE);
-    double ours =
-        measure(
-            """
-            SELECT a.sample, count(*) FROM regions a JOIN regions b ON overlapping(a.locus, b.locus)
-            WHERE a.track = 'peak' AND b.track = 'gene' GROUP BY a.sample""",
-            RowSet.of(baseline.pairCounts()),
-            "the region join");
-    return new Figure(Work.REGION_JOIN, samples, millions / ours, millions / bedtools);
+    String sql =
+        """
+        SELECT a.sample, count(*) FROM regions a JOIN regions b ON overlapping(a.locus, b.locus)
+        WHERE a.track = 'peak' AND b.track = 'gene' GROUP BY a.sample""";
+    Mean ours =
+        measure(new Question("the region join", sql, RowSet.of(baseline.pairCounts()), samples));
+    return new Figure(Work.REGION_JOIN, samples, millions / ours.cpuSeconds(), millions / bedtools);
   }
 
-  private double measure(String sql, RowSet expected, String work) {
-    var _ = cluster.repeat(sql, expected, time, work);
-    return cluster.repeat(sql, expected, time, work);
+  private Question question(String work, String sql, Stream<String> bowtieRows) {
+    return new Question(work, sql, RowSet.of(bowtieRows), bowtieSamples);
+  }
+
+  private Mean measure(Question question) throws IOException {
+    cluster.ask(during(() -> question));
+    return cluster.ask(during(() -> question));
+  }
+
+  private Iterator<Question> during(Supplier<Question> questions) {
+    long end = System.nanoTime() + time.toNanos();
+    return Stream.iterate(questions.get(), _ -> System.nanoTime() < end, _ -> questions.get())
+        .iterator();
   }
 
   /** Fewer than were drawn if some came twice. */

@@ -1,22 +1,26 @@
 package org.seqshard.bench.peers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 
 /** A digest of lines that does not depend on their order. */
 record RowSet(long rows, long hash) {
+  static final RowSet NONE = new RowSet(0, 0);
+
   static RowSet of(Stream<String> lines) {
     LongSummaryStatistics hashes =
         lines
-            .mapToLong(line -> Hashing.farmHashFingerprint64().hashUnencodedChars(line).asLong())
+            .map(line -> line.getBytes(UTF_8))
+            .mapToLong(line -> hash(line, line.length))
             .summaryStatistics();
     return new RowSet(hashes.getCount(), hashes.getSum());
   }
 
-  /** Leaves out the header. */
-  static RowSet ofAnswer(String tsv) {
-    return of(tsv.lines().skip(1));
+  static long hash(byte[] line, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(line, 0, length).asLong();
   }
 
   void require(RowSet peers, String work) {
