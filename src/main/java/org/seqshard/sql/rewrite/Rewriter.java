@@ -48,7 +48,12 @@ public record Rewriter(Slots slots, boolean pushdown) {
 
   public RelNode rewrite(RelNode query) {
     RelNode plan =
-        everywhere(query, new RefuseMiscomputed(), new FeedFromSubQuery(slots), new JoinExists());
+        everywhere(
+            query,
+            new RefuseMiscomputed(),
+            new KeepTotalRow(),
+            new FeedFromSubQuery(slots),
+            new JoinExists());
     // Decorrelation copies the outer table, which must have its motifs by then.
     plan = lowerFilters(apply(plan, REMOVE_SUB_QUERIES));
     if (Rels.contains(plan, Correlate.class::isInstance)) {
