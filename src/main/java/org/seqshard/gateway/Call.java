@@ -20,12 +20,17 @@ final class Call {
 
   record Ended(Call call, @Nullable SeqshardException error) implements Event {}
 
+  /** Only a call this light says how busy its node is; a heavier one's estimate is too rough. */
+  private static final long LIGHT_NANOS = 4_000_000;
+
   private final NodeLink node;
   private final List<Need> needs;
   private final boolean relayed;
   private final Queue<Event> events;
   private final Pipe pipe;
   private final long startNanos = System.nanoTime();
+  private long workNanos;
+  private boolean timed;
   private long number;
   private boolean overdue;
 
@@ -43,6 +48,8 @@ final class Call {
       need.sentIn(this);
       request.addRanges(need.rest());
     }
+    workNanos = work.getRangeNanos() * needs.size();
+    timed = !relayed && workNanos < LIGHT_NANOS && !Errand.streams(work);
     number = pipe.start(this, request.build());
   }
 
@@ -52,7 +59,21 @@ final class Call {
   }
 
   void cancel() {
+    noteDelay();
     pipe.cancel(number);
+  }
+
+  /** For a call that has ended, or that its query no longer waits for. */
+  void noteDelay() {
+    if (timed) {
+      long now = System.nanoTime();
+      node.delayed(now - startNanos - workNanos, now);
+    }
+  }
+
+  /** The CPU time that it is expected to take. */
+  long workNanos() {
+    return workNanos;
   }
 
   NodeLink node() {

@@ -1,6 +1,9 @@
 package org.seqshard.gateway;
 
+import com.carrotsearch.hppc.BitMixer;
 import io.grpc.BindableService;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleConsumer;
@@ -27,12 +30,12 @@ public final class Gateway {
   private final HedgeBudget hedges = new HedgeBudget();
   private volatile @Nullable Layout lastLayout;
 
-  public Gateway(Catalog catalog, Peers peers, String self, ShardService ownShard) {
-    this(catalog, peers, self, ownShard, MAX_FAN_OUT);
+  public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
+    this(catalog, peers, ownShard, MAX_FAN_OUT);
   }
 
-  Gateway(Catalog catalog, Peers peers, String self, ShardService ownShard, int maxFanOut) {
-    this.self = self;
+  Gateway(Catalog catalog, Peers peers, ShardService ownShard, int maxFanOut) {
+    this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;
     this.peers = peers;
@@ -96,10 +99,21 @@ public final class Gateway {
   private Layout layout(CatalogState state) {
     Layout layout = lastLayout;
     if (layout == null || !layout.shows(state)) {
-      layout = new Layout(state, this::link, layout);
+      layout = new Layout(state, this::links, layout);
       lastLayout = layout;
     }
     return layout;
+  }
+
+  /** Each gateway has its own lasting order of the nodes, and so its own few regular peers. */
+  private List<NodeLink> links(List<String> nodes) {
+    return nodes.stream().sorted(Comparator.comparingLong(this::rank)).map(this::link).toList();
+  }
+
+  private long rank(String node) {
+    return node.equals(self)
+        ? Long.MIN_VALUE
+        : BitMixer.mix64((long) self.hashCode() << Integer.SIZE ^ node.hashCode());
   }
 
   private NodeLink link(String node) {
@@ -107,8 +121,6 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                () -> peers.channel(node),
-                () -> catalog.isUp(node),
-                node.equals(self) ? ownShard::read : null));
+                node, peers, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
   }
 }

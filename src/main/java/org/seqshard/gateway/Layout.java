@@ -49,14 +49,14 @@ final class Layout {
   private final long suffixEntries;
 
   /** Takes over the routes of the ranges that an earlier layout has too. */
-  Layout(CatalogState state, Function<String, NodeLink> links, @Nullable Layout earlier) {
+  Layout(
+      CatalogState state, Function<List<String>, List<NodeLink>> links, @Nullable Layout earlier) {
     Function<Range, Route> route =
         range -> {
           Route known = earlier == null ? null : earlier.route(range.getId());
           return known != null && known.range().equals(range)
               ? known
-              : new Route(
-                  range, fileSet(range), range.getReplicasList().stream().map(links).toList());
+              : new Route(range, fileSet(range), links.apply(range.getReplicasList()));
         };
     this.ranges = state.ranges();
     this.bins = new Index(state.ranges(RangeKind.BIN_RANGE).stream().map(route).toList());

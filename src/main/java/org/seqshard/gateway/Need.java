@@ -5,10 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -23,12 +24,13 @@ final class Need {
 
   private static final long SILENT_NANOS = SECONDS.toNanos(5);
 
+  /** The refusal is what the replica last said, if it has the files but did not do the work. */
+  private record Failures(int count, long lastNanos, @Nullable SeqshardException refusal) {}
+
   private final Route route;
   private final RangeRead read;
   private final List<Call> calls = new ArrayList<>(2);
-  private final int[] failures;
-  private final long[] failedNanos;
-  private final @Nullable SeqshardException[] refusals;
+  private final Map<NodeLink, Failures> failures = new HashMap<>();
   private boolean sendFiles;
   private int partsTaken;
   private boolean done;
@@ -38,9 +40,6 @@ final class Need {
   Need(Route route, RangeRead read) {
     this.route = route;
     this.read = read;
-    this.failures = new int[route.replicas().size()];
-    this.failedNanos = new long[failures.length];
-    this.refusals = new SeqshardException[failures.length];
   }
 
   /** A range that needs no look-ups or candidates of its own. */
@@ -95,18 +94,16 @@ final class Need {
 
   /** The error is null unless the call failed for this range. */
   void ended(Call call, @Nullable SeqshardException error, long now) {
-    int replica = route.replicas().indexOf(call.node());
-    if (calls.remove(call) && error != null && replica >= 0 && !call.relayed()) {
-      failures[replica]++;
-      failedNanos[replica] = now;
+    if (calls.remove(call) && error != null && !call.relayed()) {
       boolean answered = error.code() == ErrorCode.OVERLOADED || error.code() == ErrorCode.INTERNAL;
-      refusals[replica] = answered ? error : null;
+      failures.put(
+          call.node(), new Failures(failures(call.node()) + 1, now, answered ? error : null));
     }
   }
 
   /** What a replica last said, if one has the files and answers but does not do the work. */
   Optional<SeqshardException> refusal() {
-    return Arrays.stream(refusals).filter(Objects::nonNull).findFirst();
+    return failures.values().stream().flatMap(f -> Stream.ofNullable(f.refusal)).findFirst();
   }
 
   boolean wantsCall() {
@@ -119,27 +116,27 @@ final class Need {
   }
 
   /** Whether a call may go to this replica now. */
-  boolean mayTry(int replica, long now) {
-    return callTo(replica) == null
-        && (failures[replica] == 0 || now - failedNanos[replica] > RETRY_GAP_NANOS);
+  boolean mayTry(NodeLink replica, long now) {
+    Failures failed = failures.get(replica);
+    return callTo(replica) == null && (failed == null || now - failed.lastNanos > RETRY_GAP_NANOS);
   }
 
-  int failures(int replica) {
-    return failures[replica];
+  int failures(NodeLink replica) {
+    Failures failed = failures.get(replica);
+    return failed == null ? 0 : failed.count;
   }
 
   /** Whether it is time to give up. To be asked regularly, as it also starts the wait. */
   boolean lost(long now) {
     boolean allFailed = true;
-    for (int replica = 0; replica < failures.length; replica++) {
-      NodeLink node = route.replicas().get(replica);
+    for (NodeLink replica : route.replicas()) {
       Call call = callTo(replica);
       boolean working = call != null && call.overNanos(RETRY_GAP_NANOS, now);
-      if (!node.suspect(now) && (failures[replica] == 0 || working)) {
+      if (!replica.suspect(now) && (failures(replica) == 0 || working)) {
         stuck = false;
         return false;
       }
-      allFailed &= failures[replica] > 0 && !working;
+      allFailed &= failures(replica) > 0 && !working;
     }
     if (!stuck) {
       stuck = true;
@@ -148,9 +145,9 @@ final class Need {
     return now - stuckNanos > (allFailed ? REFUSED_NANOS : SILENT_NANOS);
   }
 
-  private @Nullable Call callTo(int replica) {
+  private @Nullable Call callTo(NodeLink replica) {
     for (Call call : calls) {
-      if (!call.relayed() && call.node().equals(route.replicas().get(replica))) {
+      if (!call.relayed() && call.node().equals(replica)) {
         return call;
       }
     }

@@ -1,16 +1,13 @@
 package org.seqshard.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.Empty;
-import io.grpc.Channel;
-import io.grpc.stub.StreamObserver;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.net.Peers;
 import org.seqshard.wire.RelayGrpc;
 import org.seqshard.wire.ShardGrpc;
 
@@ -22,24 +19,32 @@ final class NodeLink {
   /** A ping unanswered for this long makes a node suspect. */
   private static final long SILENCE_NANOS = MILLISECONDS.toNanos(60);
 
-  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
-  private static final long PING_DEADLINE_MILLIS = 1000;
+  /** After this much silence the connection is given up, since TCP may be backing off. */
+  private static final long GIVE_UP_NANOS = SECONDS.toNanos(2);
 
-  private final Supplier<Channel> channel;
+  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A node that was slow and is then avoided gets another try after a few of these. */
+  private static final double FORGET_NANOS = SECONDS.toNanos(2);
+
+  private final String name;
+  private final Peers peers;
   private final BooleanSupplier upInCatalog;
-  private final AtomicBoolean pinging = new AtomicBoolean();
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
   private @Nullable Pipe relayPipe;
-  private volatile long heardNanos = System.nanoTime() - PING_GAP_NANOS;
-  private volatile long pingedNanos = heardNanos;
+  private volatile long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
+  private volatile boolean pinging;
   private volatile boolean unreachable;
+  private volatile long lastDelayNanos;
+  private volatile long delayedNanos = System.nanoTime();
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
-  NodeLink(Supplier<Channel> channel, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
-    this.ownShard = ownShard;
-    this.channel = channel;
+  NodeLink(String name, Peers peers, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
+    this.name = name;
+    this.peers = peers;
     this.upInCatalog = upInCatalog;
+    this.ownShard = ownShard;
   }
 
   boolean isOwn() {
@@ -49,7 +54,9 @@ final class NodeLink {
   synchronized Pipe shardPipe() {
     Pipe pipe = shardPipe;
     if (pipe == null || pipe.broken()) {
-      pipe = new Pipe(this, ownShard != null ? ownShard : ShardGrpc.newStub(channel.get())::read);
+      pipe =
+          new Pipe(
+              this, ownShard != null ? ownShard : ShardGrpc.newStub(peers.channel(name))::read);
       shardPipe = pipe;
     }
     return pipe;
@@ -57,7 +64,7 @@ final class NodeLink {
 
   synchronized Pipe relayPipe() {
     if (relayPipe == null || relayPipe.broken()) {
-      relayPipe = new Pipe(this, RelayGrpc.newStub(channel.get())::gather);
+      relayPipe = new Pipe(this, RelayGrpc.newStub(peers.channel(name))::gather);
     }
     return relayPipe;
   }
@@ -72,60 +79,57 @@ final class NodeLink {
     return pipe == null ? 0 : pipe.openCalls();
   }
 
+  /** How much longer than their work its calls have taken lately. */
+  long delayNanos(long now) {
+    return (long) (lastDelayNanos * Math.exp(Math.min(0, delayedNanos - now) / FORGET_NANOS));
+  }
+
+  /** A race between two of these loses one sample, which does no harm. */
+  void delayed(long nanos, long now) {
+    lastDelayNanos = (3 * delayNanos(now) + Math.max(0, nanos)) / 4;
+    delayedNanos = now;
+  }
+
   void heard() {
-    heardNanos = System.nanoTime();
+    pinging = false;
     unreachable = false;
   }
 
   void failed() {
     unreachable = true;
+    pinging = false;
   }
 
   /** Whether the node seems gone. Asking keeps pings going, so a node that returns is noticed. */
   boolean suspect(long now) {
+    if (pinging && now - pingedNanos > GIVE_UP_NANOS) {
+      giveUp(now);
+    }
     if (unreachable) {
       ping(now);
       return true;
     }
-    return pinging.get() && now - pingedNanos > SILENCE_NANOS && now - heardNanos > SILENCE_NANOS;
+    return pinging && now - pingedNanos > SILENCE_NANOS;
   }
 
-  private synchronized void abandonPipes() {
-    Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
+  private synchronized void giveUp(long now) {
+    if (pinging && now - pingedNanos > GIVE_UP_NANOS) {
+      failed();
+      Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
+      peers.reconnect(name);
+    }
   }
 
   /** Asks for a sign of life, unless one was asked for a moment ago. */
   void ping(long now) {
-    if (now - pingedNanos < PING_GAP_NANOS || pinging.get()) {
-      return;
+    if (!pinging && now - pingedNanos >= PING_GAP_NANOS) {
+      pingedNanos = now;
+      pinging = true;
+      Pipe pipe = shardPipe();
+      pipe.ping();
+      if (pipe.broken()) {
+        failed();
+      }
     }
-    pingedNanos = now;
-    if (!pinging.compareAndSet(false, true)) {
-      return;
-    }
-    ShardGrpc.newStub(channel.get())
-        .withDeadlineAfter(PING_DEADLINE_MILLIS, MILLISECONDS)
-        .ping(
-            Empty.getDefaultInstance(),
-            new StreamObserver<>() {
-              @Override
-              public void onNext(Empty reply) {
-                heard();
-              }
-
-              @Override
-              public void onError(Throwable error) {
-                if (System.nanoTime() - heardNanos > MILLISECONDS.toNanos(PING_DEADLINE_MILLIS)) {
-                  Thread.startVirtualThread(NodeLink.this::abandonPipes);
-                }
-                failed();
-                pinging.set(false);
-              }
-
-              @Override
-              public void onCompleted() {
-                pinging.set(false);
-              }
-            });
   }
 }

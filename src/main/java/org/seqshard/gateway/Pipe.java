@@ -49,6 +49,10 @@ final class Pipe {
     return lastCall;
   }
 
+  void ping() {
+    send(ShardAsk.newBuilder());
+  }
+
   void makeRoom(long call) {
     if (calls.containsKey(call)) {
       send(ShardAsk.newBuilder().setCall(call));

@@ -4,34 +4,33 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which replica is asked for each range. */
+/**
+ * Decides which replica is asked for each range. Of its first few sound replicas, a gateway takes
+ * the one that should answer soonest. So its peers stay few however many replicas there are.
+ */
 final class ReplicaChoice {
-  /** The work on a range above which a call of its own is cheap. */
-  private static final long SPREAD_NANOS = 1_000_000;
+  private static final int REGULAR_PEERS = 3;
 
-  // Each penalty outweighs all those below it together.
-  private static final long SUSPECT = 1L << 50;
-  private static final long FAILED_BEFORE = 1L << 40;
-  private static final long DOWN = 1L << 36;
-  private static final long WRONG_SHARE = 1L << 20;
-  private static final long OPEN_CALL = 8;
+  /** A node is given this much work before a call to one more node is worth its cost. */
+  private static final long NEW_CALL_NANOS = 15_000_000;
+
+  /** For each call that a node has open, and for each place down the gateway's order. */
+  private static final long STEP_NANOS = 2_000_000;
+
+  // Each of these outweighs all those below it together, and any wait.
+  private static final long SUSPECT = 1L << 60;
+  private static final long FAILED_BEFORE = 1L << 48;
+  private static final long DOWN = 1L << 46;
 
   private ReplicaChoice() {}
 
-  /**
-   * Groups the needs by node, leaving out those with no replica to try now. Light work is packed on
-   * few nodes, since a call costs more than the work; heavy work is spread over many.
-   */
+  /** Groups the needs by node, leaving out those with no replica to try now. */
   static Map<NodeLink, List<Need>> assign(List<Need> needs, long rangeNanos, long now) {
-    boolean spread = rangeNanos > SPREAD_NANOS;
     Map<NodeLink, List<Need>> byNode = new LinkedHashMap<>();
-    int first = ThreadLocalRandom.current().nextInt(needs.size());
-    for (int i = 0; i < needs.size(); i++) {
-      Need need = needs.get((first + i) % needs.size());
-      NodeLink node = best(need, byNode, spread, now);
+    for (Need need : needs) {
+      NodeLink node = best(need, byNode, rangeNanos, now);
       if (node != null) {
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
       }
@@ -40,27 +39,32 @@ final class ReplicaChoice {
   }
 
   private static @Nullable NodeLink best(
-      Need need, Map<NodeLink, List<Need>> byNode, boolean spread, long now) {
+      Need need, Map<NodeLink, List<Need>> byNode, long rangeNanos, long now) {
     NodeLink best = null;
     long least = Long.MAX_VALUE;
-    List<NodeLink> replicas = need.route().replicas();
-    for (int replica = 0; replica < replicas.size(); replica++) {
-      if (!need.mayTry(replica, now)) {
+    int sound = 0;
+    for (NodeLink node : need.route().replicas()) {
+      if (!need.mayTry(node, now)) {
         continue;
       }
-      NodeLink node = replicas.get(replica);
-      int assigned = byNode.getOrDefault(node, List.of()).size();
-      boolean newCall = assigned == 0 && !node.isOwn();
-      long penalty =
+      long doubt =
           (node.suspect(now) ? SUSPECT : 0)
-              + FAILED_BEFORE * need.failures(replica)
-              + (node.upInCatalog() ? 0 : DOWN)
-              + WRONG_SHARE * (spread ? assigned : newCall ? 1 : 0)
-              + OPEN_CALL * node.openCalls()
-              + ThreadLocalRandom.current().nextLong(2 * OPEN_CALL);
+              + FAILED_BEFORE * need.failures(node)
+              + (node.upInCatalog() ? 0 : DOWN);
+      List<Need> assigned = byNode.get(node);
+      long waitNanos =
+          node.delayNanos(now)
+              + STEP_NANOS * (sound + node.openCalls())
+              + (assigned != null
+                  ? assigned.size() * rangeNanos
+                  : node.isOwn() ? 0 : NEW_CALL_NANOS);
+      long penalty = doubt + Math.min(waitNanos, DOWN - 1);
       if (penalty < least) {
         least = penalty;
         best = node;
+      }
+      if (doubt == 0 && ++sound == REGULAR_PEERS) {
+        break;
       }
     }
     return best;

@@ -145,6 +145,7 @@ final class Scatter implements AutoCloseable {
 
   private void ended(Call call, @Nullable SeqshardException error) {
     calls.remove(call);
+    call.noteDelay();
     if (error != null && !WORTH_ANOTHER_TRY.contains(error.code())) {
       throw error;
     }
@@ -179,10 +180,9 @@ final class Scatter implements AutoCloseable {
   }
 
   private boolean worthHedging(Call call, long now) {
-    long expectedNanos = errand.work().getRangeNanos() * call.needs().size();
     return !errand.streams()
         && !call.relayed()
-        && call.overNanos(SLOW_NANOS + 4 * expectedNanos, now)
+        && call.overNanos(SLOW_NANOS + 4 * call.workNanos(), now)
         && context.hedges.spend();
   }
 

@@ -101,7 +101,7 @@ public final class Node implements Closeable {
     upkeep =
         new Upkeep(catalog, store, copies, loads.turns(), shard::busyNanos, InstantSource.system());
     parts.register(upkeep::close);
-    var gateway = new Gateway(catalog, peers, addresses.name(), shard);
+    var gateway = new Gateway(catalog, peers, shard);
     var engines = new Engines(gateway, emptied(folder.resolve("spill")));
     warmUp = new WarmUp(catalog, engines, sql);
     var admission = new Admission();

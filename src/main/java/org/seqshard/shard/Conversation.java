@@ -23,6 +23,10 @@ public final class Conversation implements StreamObserver<ShardAsk> {
 
   @Override
   public void onNext(ShardAsk ask) {
+    if (ask.getCall() == 0) {
+      send(ShardAnswer.getDefaultInstance());
+      return;
+    }
     if (ask.hasRequest()) {
       var replies = new Replies(ask.getCall(), this::send);
       open.put(ask.getCall(), replies);

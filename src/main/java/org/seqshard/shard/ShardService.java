@@ -2,7 +2,6 @@ package org.seqshard.shard;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.List;
@@ -57,12 +56,6 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     Map<Integer, Long> sums = new HashMap<>();
     busyNanos.forEach((range, nanos) -> sums.put(range, nanos.sum()));
     return sums;
-  }
-
-  @Override
-  public void ping(Empty request, StreamObserver<Empty> reply) {
-    reply.onNext(request);
-    reply.onCompleted();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.seqshard.gateway;
 
-import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -58,22 +57,23 @@ final class FakeShard extends ShardGrpc.ShardImplBase implements AutoCloseable {
   }
 
   @Override
-  public void ping(Empty request, StreamObserver<Empty> reply) {
-    if (manner != Manner.PAUSED) {
-      reply.onNext(request);
-      reply.onCompleted();
-    }
+  public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
+    return manner == Manner.PAUSED
+        ? new Deaf()
+        : new Conversation(
+            answers,
+            (request, replies) -> replies.serve(Runnable::run, () -> read(request, replies)));
   }
 
-  @Override
-  public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
-    return new Conversation(
-        answers,
-        (request, replies) -> {
-          if (manner != Manner.PAUSED) {
-            replies.serve(Runnable::run, () -> read(request, replies));
-          }
-        });
+  private static final class Deaf implements StreamObserver<ShardAsk> {
+    @Override
+    public void onNext(ShardAsk ask) {}
+
+    @Override
+    public void onError(Throwable error) {}
+
+    @Override
+    public void onCompleted() {}
   }
 
   private ShardReply read(ShardRequest request, Replies replies) {

@@ -43,8 +43,7 @@ class MergeTreeTest {
       cluster.beforeCall = call -> methods.add(call.method());
       cluster.nodes.stream().skip(1).limit(deadNodes).forEach(LoadCluster.Node::kill);
       LoadCluster.Node node = cluster.nodes.getFirst();
-      var gateway =
-          new Gateway(cluster.catalog.at(node.name), node.peers, node.name, node.shard, 1);
+      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, 1);
       CatalogState state = cluster.catalog.state();
 
       for (Search search : Search.values()) {

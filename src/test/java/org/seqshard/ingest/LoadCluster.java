@@ -129,7 +129,7 @@ public final class LoadCluster implements AutoCloseable {
       this.copy = new FileCopy(name, store, peers, view::isUp);
       this.loads = new Loads(view, peers, store, scratch, copy, mostDirect);
       this.shard = new ShardService(store);
-      this.gateway = new Gateway(view, peers, name, shard);
+      this.gateway = new Gateway(view, peers, shard);
       this.server =
           RpcServer.start(
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port),

@@ -3,7 +3,6 @@ package org.seqshard.net;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import com.google.protobuf.Empty;
 import io.grpc.stub.StreamObserver;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,15 +12,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
-import org.seqshard.wire.ShardGrpc;
+import org.seqshard.wire.ActivityGrpc;
+import org.seqshard.wire.ActivityReport;
+import org.seqshard.wire.ActivityRequest;
 
 class StalledHandshakeTest {
-  private static final Empty PING = Empty.getDefaultInstance();
+  private static final ActivityReport REPORT = ActivityReport.getDefaultInstance();
 
-  private static final class Echo extends ShardGrpc.ShardImplBase {
+  private static final class Reporter extends ActivityGrpc.ActivityImplBase {
     @Override
-    public void ping(Empty request, StreamObserver<Empty> reply) {
-      reply.onNext(request);
+    public void report(ActivityRequest request, StreamObserver<ActivityReport> reply) {
+      reply.onNext(REPORT);
       reply.onCompleted();
     }
   }
@@ -31,23 +32,23 @@ class StalledHandshakeTest {
     var security = new Security("s".repeat(32), false);
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (var peers = new Peers(security, Duration.ofMillis(500))) {
-      Future<Empty> reply;
+      Future<ActivityReport> reply;
       Socket silent;
       int port;
       try (var dying = new ServerSocket(0, 1, loopback)) {
         port = dying.getLocalPort();
         reply =
-            ShardGrpc.newFutureStub(peers.channel("127.0.0.1:" + port))
+            ActivityGrpc.newFutureStub(peers.channel("127.0.0.1:" + port))
                 .withWaitForReady()
-                .ping(PING);
+                .report(ActivityRequest.getDefaultInstance());
         silent = dying.accept();
       }
 
       try (silent;
           var _ =
               RpcServer.start(
-                  new InetSocketAddress(loopback, port), security, List.of(new Echo()))) {
-        assertEquals(PING, reply.get(1, MINUTES));
+                  new InetSocketAddress(loopback, port), security, List.of(new Reporter()))) {
+        assertEquals(REPORT, reply.get(1, MINUTES));
       }
     }
   }
