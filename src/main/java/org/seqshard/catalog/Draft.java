@@ -38,7 +38,7 @@ final class Draft {
         command.getClaim() == 0 || command.getClaim() >= head.getFence(),
         "The change took so long that its files may have been cleaned up.");
     switch (command.getChangeCase()) {
-      case JOIN_NODE -> Membership.join(this, command.getJoinNode());
+      case JOIN_NODES -> Membership.join(this, command.getJoinNodes().getJoinsList());
       case DRAIN_NODE -> Membership.drain(this, command.getDrainNode());
       case REMOVE_NODE -> Membership.remove(this, command.getRemoveNode().getNode());
       case SET_VOTERS -> Membership.setVoters(this, command.getSetVoters());

@@ -2,11 +2,20 @@ package org.seqshard.catalog;
 
 import static org.seqshard.catalog.Draft.require;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.NodeRecord;
@@ -15,32 +24,65 @@ import org.seqshard.wire.SetVoters;
 
 /** The commands about nodes and voters. */
 final class Membership {
+  /** Up to this many nodes, each can ask every voter for its own lease. */
+  private static final int SMALL_CLUSTER = 12;
+
   private Membership() {}
 
-  static void join(Draft draft, JoinNode join) {
-    var node = join.getNode().toBuilder().setSinceIndex(draft.head.getIndex());
-    String name = node.getName();
-    NodeRecord before = draft.nodes.get(name);
-    if (before != null) {
-      require(
-          before.getBoot() == join.getPreviousBoot() || before.getBoot() == node.getBoot(),
-          "%s has started again since.",
-          name);
-      node.setDraining(before.getDraining()).setSinceIndex(before.getSinceIndex());
-    }
-    for (NodeRecord other : draft.nodes.values()) {
-      if (other.getFolder() == node.getFolder() && !other.getName().equals(name)) {
-        forget(draft, other.getName());
+  /** Goes through the nodes and the ranges once, however many join. */
+  static void join(Draft draft, List<JoinNode> joins) {
+    var nodes = new TreeMap<>(draft.nodes);
+    Map<Long, String> byFolder = new HashMap<>();
+    nodes.values().forEach(node -> byFolder.put(node.getFolder(), node.getName()));
+    Map<String, Map<Integer, Long>> holdings = new LinkedHashMap<>();
+    for (JoinNode join : joins) {
+      NodeRecord node = join.getNode();
+      NodeRecord before = nodes.get(node.getName());
+      if (before != null && before.getJoinedIndex() != node.getJoinedIndex()) {
+        continue;
       }
+      if (before != null) {
+        byFolder.remove(before.getFolder());
+      }
+      String movedFrom = byFolder.put(node.getFolder(), node.getName());
+      if (movedFrom != null) {
+        nodes.remove(movedFrom);
+        holdings.put(movedFrom, Map.of());
+      }
+      nodes.put(node.getName(), joined(node, before, draft.head.getIndex()));
+      holdings.put(node.getName(), join.getHoldingsMap());
     }
-    put(draft, node.build());
+    require(!holdings.isEmpty(), "The node has joined again since.");
+    draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
+    draft.head.setLarge(draft.head.getLarge() || nodes.size() > SMALL_CLUSTER);
+    setHoldings(draft, holdings);
+    endOrphanedBuild(draft);
+  }
+
+  private static NodeRecord joined(NodeRecord node, @Nullable NodeRecord before, long index) {
+    var joined = node.toBuilder().setJoinedIndex(index).setSinceIndex(index);
+    if (before != null) {
+      joined.setDraining(before.getDraining()).setSinceIndex(before.getSinceIndex());
+    }
+    return joined.build();
+  }
+
+  /** Makes each of the nodes a replica of exactly the ranges whose fingerprints it has. */
+  private static void setHoldings(Draft draft, Map<String, Map<Integer, Long>> holdings) {
+    Table<Integer, String, Long> claims = HashBasedTable.create();
+    holdings.forEach((node, held) -> held.forEach((id, files) -> claims.put(id, node, files)));
     draft.changeRanges(
         range -> {
-          long held = join.getHoldingsOrDefault(range.getId(), 0);
-          boolean holds = held != 0 && held == Ranges.fingerprint(range.getFilesList());
-          return RangeChanges.withReplica(range, name, holds);
+          Map<String, Long> claimed = claims.row(range.getId());
+          long files = claimed.isEmpty() ? 0 : Ranges.fingerprint(range.getFilesList());
+          Set<String> holders = Maps.filterValues(claimed, held -> held == files).keySet();
+          Set<String> replicas = new LinkedHashSet<>(range.getReplicasList());
+          boolean changed = replicas.removeIf(n -> holdings.containsKey(n) && !holders.contains(n));
+          changed |= replicas.addAll(holders);
+          return changed
+              ? range.toBuilder().clearReplicas().addAllReplicas(replicas).build()
+              : range;
         });
-    endOrphanedBuild(draft);
   }
 
   static void drain(Draft draft, DrainNode drain) {
@@ -87,7 +129,7 @@ final class Membership {
     var nodes = new TreeMap<>(draft.nodes);
     nodes.remove(name);
     draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
-    draft.changeRanges(range -> RangeChanges.withReplica(range, name, false));
+    setHoldings(draft, Map.of(name, Map.of()));
   }
 
   private static void endOrphanedBuild(Draft draft) {

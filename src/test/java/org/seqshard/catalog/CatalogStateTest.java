@@ -87,11 +87,18 @@ class CatalogStateTest {
   }
 
   @Test
+  void twinOfAJoinIsVoidAndSparesTheOthersOfItsBatch() {
+    var twin = rejoin("c", Map.of());
+    done(restart("c", Map.of(2, basis(2))));
+    done(MemoryCatalog.joining(twin, rejoin("a", Map.of(2, basis(2))), rejoin("a", Map.of())));
+    assertEquals(List.of("b"), range(1).getReplicasList());
+    assertEquals(List.of("b", "c", "a"), range(2).getReplicasList());
+  }
+
+  @Test
   void folderThatMovesToAnotherAddressCountsOnce() {
     var moved = state().nodes().get("b").toBuilder().setName("d");
-    done(
-        Command.newBuilder()
-            .setJoinNode(JoinNode.newBuilder().setNode(moved).putHoldings(1, basis(1))));
+    done(MemoryCatalog.joining(JoinNode.newBuilder().setNode(moved).putHoldings(1, basis(1))));
     assertEquals(List.of("a", "d"), range(1).getReplicasList());
     assertFalse(state().nodes().containsKey("b"));
   }
@@ -267,13 +274,14 @@ class CatalogStateTest {
   }
 
   private Command.Builder restart(String node, Map<Integer, Long> holdings) {
+    return MemoryCatalog.joining(rejoin(node, holdings));
+  }
+
+  private JoinNode.Builder rejoin(String node, Map<Integer, Long> holdings) {
     var before = state().nodes().get(node);
-    return Command.newBuilder()
-        .setJoinNode(
-            JoinNode.newBuilder()
-                .setNode(before.toBuilder().setBoot(before.getBoot() + 1))
-                .setPreviousBoot(before.getBoot())
-                .putAllHoldings(holdings));
+    return JoinNode.newBuilder()
+        .setNode(before.toBuilder().setBoot(before.getBoot() + 1))
+        .putAllHoldings(holdings);
   }
 
   private Range range(int id) {

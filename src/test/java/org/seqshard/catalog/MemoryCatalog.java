@@ -2,6 +2,7 @@ package org.seqshard.catalog;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,13 @@ public final class MemoryCatalog {
   }
 
   public void join(String node) {
-    submit(Command.newBuilder().setJoinNode(JoinNode.newBuilder().setNode(record(node)))).orThrow();
+    submit(joining(JoinNode.newBuilder().setNode(record(node)))).orThrow();
+  }
+
+  public static Command.Builder joining(JoinNode.Builder... joins) {
+    var command = Command.newBuilder();
+    Arrays.stream(joins).forEach(command.getJoinNodesBuilder()::addJoins);
+    return command;
   }
 
   public synchronized CatalogState state() {

@@ -57,7 +57,6 @@ import org.seqshard.shard.ShardService;
 import org.seqshard.store.FileStore;
 import org.seqshard.table.RowBatch;
 import org.seqshard.table.RowSource;
-import org.seqshard.wire.Command;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.JoinNode;
@@ -148,16 +147,13 @@ public final class LoadCluster implements AutoCloseable {
     /** Starts a killed node again, which reports the ranges that it holds. */
     public Node restart() {
       NodeRecord before = Objects.requireNonNull(catalog.state().nodes().get(name));
-      var join =
-          JoinNode.newBuilder()
-              .setNode(before.toBuilder().setBoot(before.getBoot() + 1))
-              .setPreviousBoot(before.getBoot());
+      var join = JoinNode.newBuilder().setNode(before.toBuilder().setBoot(before.getBoot() + 1));
       for (Range range : catalog.state().ranges()) {
         if (range.getFilesList().stream().allMatch(store::holds)) {
           join.putHoldings(range.getId(), Ranges.fingerprint(range.getFilesList()));
         }
       }
-      catalog.submit(Command.newBuilder().setJoinNode(join)).orThrow();
+      catalog.submit(MemoryCatalog.joining(join)).orThrow();
       Node next = nextRun.get();
       nodes.set(nodes.indexOf(this), next);
       catalog.setDownFor(name, Duration.ZERO);

@@ -8,6 +8,7 @@ import org.seqshard.catalog.Ranges;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.JoinNode;
+import org.seqshard.wire.JoinNodes;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
 
@@ -42,9 +43,10 @@ final class Joiner {
   CatalogState join() {
     CatalogState state = history.current();
     for (int i = 0; i < TRIES && !(isIn(state) && isReplicaOfAllHeld(state)); i++) {
-      var join = JoinNode.newBuilder().setNode(self).putAllHoldings(holdings(state));
-      join.setPreviousBoot(state.nodes().getOrDefault(self.getName(), self).getBoot());
-      submitter.send(Command.newBuilder().setJoinNode(join));
+      long seen = state.nodes().getOrDefault(self.getName(), self).getJoinedIndex();
+      var join = JoinNode.newBuilder().setNode(self.toBuilder().setJoinedIndex(seen));
+      join.putAllHoldings(holdings(state));
+      submitter.send(Command.newBuilder().setJoinNodes(JoinNodes.newBuilder().addJoins(join)));
       state = history.current();
     }
     return state;
