@@ -1,21 +1,24 @@
 package org.seqshard.ingest;
 
 import com.google.common.collect.Lists;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.common.InParallel;
+import org.seqshard.index.bins.BinRecords;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.range.BinRangeBuilder;
 import org.seqshard.index.range.BinRangeFiles;
+import org.seqshard.index.regions.TrackSlice;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.suffix.SuffixSorter;
 import org.seqshard.ingest.Sites.Site;
-import org.seqshard.ingest.StagedSlices.ForRange;
-import org.seqshard.ingest.StagedSlices.SampleBins;
 import org.seqshard.replica.FileCopy;
 import org.seqshard.store.FileStore;
 import org.seqshard.store.StoredFile;
@@ -23,6 +26,7 @@ import org.seqshard.wire.BinTask;
 import org.seqshard.wire.FileList;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.SliceHead;
 import org.seqshard.wire.TaskResult;
 
 /** Makes the new files of the bin ranges that a build has given to this node. */
@@ -41,6 +45,8 @@ final class BinBuilder {
   private final Parts parts;
   private final Workers workers;
 
+  private record SampleBins(int sample, BinRecords records) {}
+
   private record Built(List<FileRef> files, Optional<FileRef> suffixes) {}
 
   BinBuilder(
@@ -57,9 +63,23 @@ final class BinBuilder {
     Site site = sites.of(task.getBuild());
     var result = TaskResult.newBuilder();
     for (List<Range> ranges : Lists.partition(task.getRangesList(), RANGES_A_PULL)) {
-      try (var slices = new StagedSlices(ranges, task.getAdditionsList(), parts)) {
-        InParallel.sideBySide(slices.forRanges(), one -> workers.run(() -> build(one, task, site)))
+      try (var slices = new StagedSlices(task.getBuild(), ranges, task.getSuppliesList(), parts)) {
+        InParallel.sideBySide(
+                ranges, range -> workers.run(() -> build(range, slices.of(range), task, site)))
             .forEach(built -> report(built, site, result));
+      }
+    }
+    return result.build();
+  }
+
+  /** Only gathers each range's slices into a file, for its builder to pull. */
+  TaskResult relay(BinTask task) {
+    FileStore staged = sites.of(task.getBuild()).store();
+    var result = TaskResult.newBuilder();
+    List<Range> ranges = task.getRangesList();
+    try (var slices = new StagedSlices(task.getBuild(), ranges, task.getSuppliesList(), parts)) {
+      for (Range range : ranges) {
+        result.addMadeBuilder().addFiles(workers.run(() -> Slice.write(slices.of(range), staged)));
       }
     }
     return result.build();
@@ -75,8 +95,8 @@ final class BinBuilder {
     }
   }
 
-  private Built build(ForRange staged, BinTask task, Site site) {
-    List<StoredFile> existing = store.open(staged.range().getFilesList());
+  private Built build(Range range, List<Slice> staged, BinTask task, Site site) {
+    List<StoredFile> existing = store.open(range.getFilesList());
     try (var sorter = new SuffixSorter(catalog.current().settings().getStride(), site.store())) {
       List<FileRef> files =
           task.getPurge()
@@ -89,9 +109,21 @@ final class BinBuilder {
   }
 
   private List<FileRef> extend(
-      List<StoredFile> existing, ForRange staged, SuffixSorter sorter, Site site) {
+      List<StoredFile> existing, List<Slice> staged, SuffixSorter sorter, Site site) {
     var waiting = new PriorityQueue<>(BY_NEXT_KEY);
-    staged.genomes().stream().filter(bins -> bins.records().hasNext()).forEach(waiting::add);
+    List<TrackSlice> tracks = new ArrayList<>();
+    SortedMap<Integer, MemorySegment> directories = new TreeMap<>();
+    for (Slice slice : staged) {
+      SliceHead head = slice.head();
+      if (head.getDirectory()) {
+        directories.put(head.getSample(), slice.bytes());
+      } else if (!head.getTrack().isEmpty()) {
+        tracks.add(
+            new TrackSlice(head.getTrack(), head.getSample(), head.getGeneration(), slice.bytes()));
+      } else if (slice.bytes().byteSize() > 0) {
+        waiting.add(new SampleBins(head.getSample(), new BinRecords(slice.bytes())));
+      }
+    }
     try (var builder = new BinRangeBuilder(existing, store, sorter::add)) {
       while (!waiting.isEmpty()) {
         site.ended().check();
@@ -101,8 +133,8 @@ final class BinBuilder {
           waiting.add(next);
         }
       }
-      List<FileRef> files = new ArrayList<>(builder.finish(staged.tracks()));
-      DirectoryFiles.write(staged.directories(), store).ifPresent(files::add);
+      List<FileRef> files = new ArrayList<>(builder.finish(tracks));
+      DirectoryFiles.write(directories, store).ifPresent(files::add);
       return files;
     }
   }

@@ -3,22 +3,24 @@ package org.seqshard.ingest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
-import org.seqshard.common.InParallel;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.replica.FileCopy;
+import org.seqshard.ingest.Shuffle.Done;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.FetchRequest;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
-import org.seqshard.wire.SuffixSource;
-import org.seqshard.wire.TaskResult;
+import org.seqshard.wire.Supply;
 
 /** One try at making and copying the files of a new version. Any failure ends it. */
 final class Build {
@@ -27,13 +29,12 @@ final class Build {
   private final CatalogState parent;
   private final Function<String, Duration> downFor;
   private final Crew crew;
+  private final Dispatch dispatch;
 
   /**
-   * @param mostDirect the most nodes whose suffixes are shuffled without relays
+   * @param mostDirect as in {@link Dispatch}
    */
-  record Tools(Catalog catalog, NodeCalls calls, FileCopy copy, int mostDirect) {}
-
-  private record Built(List<Made> made, SuffixSource suffixes, long entries) {}
+  record Tools(Catalog catalog, NodeCalls calls, Couriers couriers, int mostDirect) {}
 
   /** The parent state is pinned, and no older than the build's registration. */
   Build(Tools tools, long id, CatalogState parent, Function<String, Duration> downFor) {
@@ -42,16 +43,16 @@ final class Build {
     this.parent = parent;
     this.downFor = downFor;
     this.crew = new Crew(parent, downFor);
+    var grid = new Grid(parent.nodes().keySet(), node -> downFor.apply(node).isZero());
+    this.dispatch =
+        new Dispatch(tools.catalog().self().getNode(), tools.couriers(), grid, tools.mostDirect());
   }
 
   /** Returns the commit's changes to ranges. */
   CommitVersion run(BinTask task) {
     boolean first = parent.ranges().isEmpty();
     List<Range> ranges = first ? firstBinRanges() : parent.ranges(RangeKind.BIN_RANGE);
-    List<Built> bins =
-        InParallel.sideBySide(
-            List.copyOf(crew.builders(ranges).entrySet()),
-            own -> buildBins(own.getKey(), own.getValue(), task));
+    List<Done> bins = buildBins(crew.builders(ranges), task);
     List<Made> made = new ArrayList<>();
     bins.forEach(built -> made.addAll(built.made()));
     made.addAll(sortSuffixes(bins, first));
@@ -68,37 +69,53 @@ final class Build {
             .toList());
   }
 
-  private Built buildBins(String builder, List<Range> ranges, BinTask shared) {
-    for (Range range : ranges) {
-      if (!range.getReplicasList().contains(builder)) {
-        NodeCalls.blaming(
-            builder,
-            () -> tools.copy().fetch(builder, range.getFilesList(), range.getReplicasList(), id));
-      }
-    }
-    BinTask task = shared.toBuilder().setBuild(id).addAllRanges(ranges).build();
-    TaskResult result = tools.calls().call(builder, stub -> stub.buildBins(task));
-    return new Built(
-        Made.of(ranges, builder, result.getMadeList()),
-        SuffixSource.newBuilder()
-            .setNode(builder)
-            .addAllFiles(result.getStagedSuffixesList())
-            .build(),
-        result.getSuffixEntries());
+  private List<Done> buildBins(Map<String, List<Range>> byBuilder, BinTask whole) {
+    fetchForStandIns(byBuilder);
+    BinTask shared = whole.toBuilder().setBuild(id).clearSupplies().build();
+    BiFunction<List<Range>, List<Supply>, BinTask.Builder> task =
+        (ranges, from) -> shared.toBuilder().addAllRanges(ranges).addAllSupplies(from);
+    return new Shuffle(dispatch, byBuilder)
+        .run(
+            whole.getSuppliesList(),
+            (ranges, from) -> Order.newBuilder().setRelayUploads(task.apply(ranges, from)),
+            (ranges, from) -> Order.newBuilder().setBuildBins(task.apply(ranges, from)));
   }
 
-  private List<Made> sortSuffixes(List<Built> bins, boolean first) {
-    long entries = bins.stream().mapToLong(Built::entries).sum();
-    List<SuffixSource> sources =
-        bins.stream().filter(built -> built.entries() > 0).map(Built::suffixes).toList();
-    var shuffle = new SuffixShuffle(tools.calls(), id, sources, tools.mostDirect());
+  private void fetchForStandIns(Map<String, List<Range>> byBuilder) {
+    List<Order> orders = new ArrayList<>();
+    byBuilder.forEach(
+        (builder, ranges) -> {
+          for (Range range : ranges) {
+            if (!range.getReplicasList().contains(builder)) {
+              var fetch = FetchRequest.newBuilder().setClaim(id);
+              fetch.addAllFiles(range.getFilesList()).addAllSources(range.getReplicasList());
+              orders.add(Order.newBuilder().setNode(builder).setFetch(fetch).build());
+            }
+          }
+        });
+    var _ = dispatch.run(orders);
+  }
+
+  private List<Made> sortSuffixes(List<Done> bins, boolean first) {
+    long entries = bins.stream().mapToLong(done -> done.result().getSuffixEntries()).sum();
+    List<Supply> supplies =
+        bins.stream()
+            .filter(done -> done.result().getSuffixEntries() > 0)
+            .map(
+                done ->
+                    Supply.newBuilder()
+                        .setNode(done.builder())
+                        .addAllFiles(done.result().getStagedSuffixesList())
+                        .build())
+            .toList();
+    var shuffle = new SuffixShuffle(dispatch, id, supplies);
     List<Range> ranges =
         first
             ? crew.newRanges(
                 RangeKind.SUFFIX_RANGE,
                 shuffle.bounds(entries, crew.firstRanges(SuffixRuns.bytesFor(entries))))
             : parent.ranges(RangeKind.SUFFIX_RANGE);
-    return shuffle.sort(ranges, crew.builders(ranges));
+    return shuffle.sort(crew.builders(ranges));
   }
 
   /** Merges and moves go on during a build, so the copies go to the replicas of the moment. */
@@ -113,7 +130,7 @@ final class Build {
           copies.extend(one);
         }
       }
-      return copies.make(tools.copy(), id);
+      return copies.make(dispatch, id);
     }
   }
 }

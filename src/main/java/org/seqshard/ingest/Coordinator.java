@@ -64,10 +64,13 @@ final class Coordinator {
     if (revision.additions().isEmpty()) {
       return commit(revision, CommitVersion.getDefaultInstance());
     }
-    var task = BinTask.newBuilder().addAllAdditions(revision.additions()).build();
+    var task = BinTask.newBuilder();
+    revision.additions().stream()
+        .collect(Collectors.groupingBy(addition -> addition.getUpload().getNode()))
+        .forEach((node, own) -> task.addSuppliesBuilder().setNode(node).addAllAdditions(own));
     CommitVersion files;
     try {
-      files = new Build(tools, id, parent, tries::downFor).run(task);
+      files = new Build(tools, id, parent, tries::downFor).run(task.build());
     } catch (SeqshardException e) {
       throw explain(e, uploads(revision));
     }

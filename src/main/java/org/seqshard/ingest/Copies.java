@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Map;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Ranges;
-import org.seqshard.common.InParallel;
-import org.seqshard.replica.FileCopy;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
 
 /** The copies that a commit is to name: planned range by range, then made all at once. */
@@ -76,17 +76,15 @@ final class Copies {
   }
 
   /** Returns the commit's changes to ranges, once every holder has its files synced. */
-  CommitVersion make(FileCopy copy, long build) {
-    var _ =
-        InParallel.sideBySide(
-            List.copyOf(fetches.entrySet()),
-            fetch -> {
-              Route route = fetch.getKey();
-              NodeCalls.blaming(
-                  route.holder(),
-                  () -> copy.fetch(route.holder(), fetch.getValue(), route.sources(), build));
-              return route;
-            });
+  CommitVersion make(Dispatch dispatch, long build) {
+    List<Order> orders = new ArrayList<>();
+    fetches.forEach(
+        (route, files) -> {
+          var fetch = FetchRequest.newBuilder().setClaim(build);
+          fetch.addAllFiles(files).addAllSources(route.sources());
+          orders.add(Order.newBuilder().setNode(route.holder()).setFetch(fetch).build());
+        });
+    var _ = dispatch.run(orders);
     return commit.build();
   }
 }

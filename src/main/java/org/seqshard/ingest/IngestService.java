@@ -4,14 +4,15 @@ import io.grpc.stub.StreamObserver;
 import org.seqshard.net.Calls;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.IngestGrpc;
+import org.seqshard.wire.Orders;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.SuffixSampleTask;
-import org.seqshard.wire.SuffixSamples;
 import org.seqshard.wire.SuffixTask;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 import org.seqshard.wire.TaskResult;
+import org.seqshard.wire.TaskResults;
 import org.seqshard.wire.UploadList;
 
 /** Answers the calls of coordinators and builders. */
@@ -21,14 +22,21 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final BinBuilder bins;
   private final SuffixBuilder suffixes;
   private final Sweeper sweeper;
+  private final Couriers couriers;
 
   IngestService(
-      Uploads uploads, PartSource parts, BinBuilder bins, SuffixBuilder suffixes, Sweeper sweeper) {
+      Uploads uploads,
+      PartSource parts,
+      BinBuilder bins,
+      SuffixBuilder suffixes,
+      Sweeper sweeper,
+      Couriers couriers) {
     this.uploads = uploads;
     this.parts = parts;
     this.bins = bins;
     this.suffixes = suffixes;
     this.sweeper = sweeper;
+    this.couriers = couriers;
   }
 
   @Override
@@ -59,12 +67,27 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   }
 
   @Override
+  public void forward(Orders orders, StreamObserver<TaskResults> reply) {
+    Calls.answer(
+        reply,
+        () ->
+            TaskResults.newBuilder()
+                .addAllResults(couriers.deliver(orders.getOrdersList()))
+                .build());
+  }
+
+  @Override
+  public void relayUploads(BinTask task, StreamObserver<TaskResult> reply) {
+    Calls.answer(reply, () -> bins.relay(task));
+  }
+
+  @Override
   public void buildBins(BinTask task, StreamObserver<TaskResult> reply) {
     Calls.answer(reply, () -> bins.run(task));
   }
 
   @Override
-  public void sampleSuffixes(SuffixSampleTask task, StreamObserver<SuffixSamples> reply) {
+  public void sampleSuffixes(SuffixSampleTask task, StreamObserver<TaskResult> reply) {
     Calls.answer(reply, () -> suffixes.sample(task));
   }
 

@@ -26,7 +26,9 @@ public final class Loads implements AutoCloseable {
   /** Each holds up to 64 MiB of suffixes, and one family. */
   private static final int BUILD_THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 4);
 
-  private static final int MOST_DIRECT_SOURCES = 64;
+  /** Up to here a node's connections cost less than sending every byte twice. */
+  private static final int MOST_DIRECT_PEERS = 128;
+
   private static final int CHORE_MILLIS = 250;
 
   private final Workers workers = new Workers("build", BUILD_THREADS);
@@ -42,7 +44,7 @@ public final class Loads implements AutoCloseable {
 
   /** Empties the scratch folder, which is for this object alone. */
   public Loads(Catalog catalog, Peers peers, FileStore store, Path scratch, FileCopy copy) {
-    this(catalog, peers, store, scratch, copy, MOST_DIRECT_SOURCES);
+    this(catalog, peers, store, scratch, copy, MOST_DIRECT_PEERS);
   }
 
   Loads(
@@ -56,7 +58,8 @@ public final class Loads implements AutoCloseable {
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
     this.staging = new Staging(catalog, uploads, parts, scratch);
-    this.tools = new Build.Tools(catalog, calls, copy, mostDirect);
+    var couriers = new Couriers(calls, copy);
+    this.tools = new Build.Tools(catalog, calls, couriers, mostDirect);
     this.turns = new BuildTurns(catalog, calls);
     this.holders = new UploadHolders(catalog, calls);
     this.service =
@@ -65,7 +68,8 @@ public final class Loads implements AutoCloseable {
             source,
             new BinBuilder(catalog, store, copy, sites, parts, workers),
             new SuffixBuilder(self, store, copy, sites, parts, workers),
-            new Sweeper(catalog, store, uploads));
+            new Sweeper(catalog, store, uploads),
+            couriers);
     repeat(calls::cancelCallsToGoneNodes);
     repeat(turns::endAbandoned);
     repeat(sites::clearEnded);

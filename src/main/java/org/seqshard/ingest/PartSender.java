@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.seqshard.common.Foreground;
 import org.seqshard.net.RpcErrors;
 import org.seqshard.wire.PartsChunk;
 
@@ -51,6 +52,7 @@ final class PartSender {
   }
 
   private void flush(ByteBuffer buffer) {
+    Foreground.giveWay(buffer.position());
     while (!call.isReady()) {
       if (call.isCancelled()) {
         throw Status.CANCELLED.asRuntimeException();

@@ -1,9 +1,12 @@
 package org.seqshard.ingest;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.bins.BinRecords;
@@ -15,11 +18,11 @@ import org.seqshard.index.regions.StagedTrack;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.store.FileStore;
 import org.seqshard.store.StoredFile;
-import org.seqshard.wire.FileKind;
+import org.seqshard.wire.Addition;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.SuffixJob;
-import org.seqshard.wire.Upload;
+import org.seqshard.wire.SliceHead;
 
 /** Finds on this node the parts that a {@link PartsRequest} asks for. */
 final class PartSource {
@@ -43,47 +46,61 @@ final class PartSource {
 
   List<MemorySegment> read(PartsRequest request) {
     return switch (request.getPartsCase()) {
-      case STAGED -> staged(request.getStaged());
+      case UPLOADS -> Slice.toParts(slices(request.getUploads()));
+      case DIRECTORY -> List.of(new StagedGenome(uploads.open(request.getDirectory())).directory());
       case SUFFIXES -> suffixes(request.getSuffixes());
       case STORED -> stored(request.getStored());
       case PARTS_NOT_SET -> List.of();
     };
   }
 
-  private List<MemorySegment> staged(PartsRequest.Staged request) {
-    List<MemorySegment> parts = new ArrayList<>();
-    for (Upload upload : request.getUploadsList()) {
-      StoredFile file = uploads.open(upload);
-      for (Range range : request.getRangesList()) {
-        int low = (int) range.getLow().getKey();
-        int high = (int) range.getHigh().getKey();
-        parts.add(
-            file.ref().getKind() == FileKind.STAGED_GENOME
-                ? new StagedGenome(file).slice(low, high)
-                : new StagedTrack(file).slice(low, high));
-      }
+  private List<Slice> slices(PartsRequest.Slices request) {
+    List<Slice> slices = new ArrayList<>();
+    for (Addition addition : request.getSupply().getAdditionsList()) {
+      StoredFile file = uploads.open(addition.getUpload());
+      request.getRangesList().forEach(range -> slices.addAll(cut(addition, file, range)));
     }
-    for (Upload genome : request.getDirectoriesList()) {
-      parts.add(new StagedGenome(uploads.open(genome)).directory());
+    Set<Integer> wanted =
+        request.getRangesList().stream().map(r -> (int) r.getLow().getKey()).collect(toSet());
+    for (FileRef relayed : request.getSupply().getFilesList()) {
+      Slice.read(sites.of(request.getBuild()).store().open(relayed)).stream()
+          .filter(slice -> wanted.contains(slice.head().getRange()))
+          .forEach(slices::add);
     }
-    return parts;
+    return slices;
   }
 
-  private List<MemorySegment> suffixes(PartsRequest.Suffixes request) {
+  private static List<Slice> cut(Addition addition, StoredFile file, Range range) {
+    int low = (int) range.getLow().getKey();
+    int high = (int) range.getHigh().getKey();
+    var head = SliceHead.newBuilder().setRange(low).setSample(addition.getSample());
+    if (!addition.getTrack().isEmpty()) {
+      head.setTrack(addition.getTrack()).setGeneration(addition.getGeneration());
+      return List.of(new Slice(head.build(), new StagedTrack(file).slice(low, high)));
+    }
+    var genome = new StagedGenome(file);
+    var bins = new Slice(head.build(), genome.slice(low, high));
+    int key = DirectoryFiles.keyOf(addition.getSample());
+    return low <= key && key < high
+        ? List.of(bins, new Slice(head.setDirectory(true).build(), genome.directory()))
+        : List.of(bins);
+  }
+
+  private List<MemorySegment> suffixes(PartsRequest.Slices request) {
     FileStore staged = sites.of(request.getBuild()).store();
+    List<StoredFile> files = staged.open(request.getSupply().getFilesList());
     // The slices stay mapped after their files are deleted.
     try (var slices = Workspace.within(staged.folder())) {
       return workers.run(
           () ->
-              request.getJobsList().stream()
-                  .map(job -> slice(job, staged, slices.store()))
+              request.getRangesList().stream()
+                  .map(range -> slice(files, range, slices.store()))
                   .toList());
     }
   }
 
-  private static MemorySegment slice(SuffixJob job, FileStore staged, FileStore slices) {
-    List<StoredFile> files = staged.open(job.getSources(0).getFilesList());
-    return SuffixRuns.slice(files, job.getLow(), job.getHigh(), slices)
+  private static MemorySegment slice(List<StoredFile> files, Range range, FileStore slices) {
+    return SuffixRuns.slice(files, range.getLow(), range.getHigh(), slices)
         .map(slice -> slices.open(slice).whole())
         .orElse(NO_BYTES);
   }

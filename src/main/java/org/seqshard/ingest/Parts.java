@@ -12,16 +12,21 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.InParallel;
 import org.seqshard.spill.Spill;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.Supply;
 
 /** Pulls runs of bytes from other nodes into scratch space, in one call to each. */
 final class Parts {
   /** Enough to hide round trips when there are many nodes with little to give. */
-  private static final int LANES = 8;
+  private static final int LANES = 4;
 
   private final String self;
   private final NodeCalls calls;
@@ -59,6 +64,24 @@ final class Parts {
     this.calls = calls;
     this.local = local;
     this.scratch = scratch;
+  }
+
+  /** Asks each supply, as uploads or as suffixes, for its share of the ranges. */
+  Pulled pull(
+      long build,
+      List<Range> ranges,
+      List<Supply> supplies,
+      BiFunction<PartsRequest.Builder, PartsRequest.Slices, PartsRequest.Builder> kind) {
+    var slices = PartsRequest.Slices.newBuilder().setBuild(build);
+    slices.addAllRanges(Shuffle.boundsOf(ranges));
+    return pull(
+        supplies.stream()
+            .collect(
+                Collectors.toMap(
+                    Supply::getNode,
+                    supply ->
+                        kind.apply(PartsRequest.newBuilder(), slices.setSupply(supply).build())
+                            .build())));
   }
 
   Pulled pull(Map<String, PartsRequest> requests) {
@@ -108,7 +131,10 @@ final class Parts {
   private static List<Long> receive(Iterator<PartsChunk> chunks, Spill lane) {
     List<Long> lengths = chunks.next().getLengthsList();
     chunks.forEachRemaining(
-        chunk -> lane.write(MemorySegment.ofBuffer(chunk.getData().asReadOnlyByteBuffer())));
+        chunk -> {
+          Foreground.giveWay(chunk.getData().size());
+          lane.write(MemorySegment.ofBuffer(chunk.getData().asReadOnlyByteBuffer()));
+        });
     return lengths;
   }
 }

@@ -129,9 +129,7 @@ final class Staging implements AutoCloseable {
     if (!catalog.current().nodes().containsKey(genome.getNode())) {
       throw Receipts.lost(List.of(genome));
     }
-    var request =
-        PartsRequest.newBuilder()
-            .setStaged(PartsRequest.Staged.newBuilder().addDirectories(genome));
+    var request = PartsRequest.newBuilder().setDirectory(genome);
     try (Parts.Pulled pulled = parts.pull(Map.of(genome.getNode(), request.build()))) {
       return Directory.read(pulled.only().getFirst());
     } catch (SeqshardException e) {

@@ -1,11 +1,10 @@
 package org.seqshard.ingest;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,16 +19,15 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileList;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
-import org.seqshard.wire.SuffixJob;
+import org.seqshard.wire.Range;
 import org.seqshard.wire.SuffixSampleTask;
-import org.seqshard.wire.SuffixSamples;
-import org.seqshard.wire.SuffixSource;
 import org.seqshard.wire.SuffixTask;
+import org.seqshard.wire.Supply;
 import org.seqshard.wire.TaskResult;
 
 /** This node's steps in the distributed sort of a build's new suffixes. */
 final class SuffixBuilder {
-  private static final int JOBS_A_PULL = 8;
+  private static final int RANGES_A_PULL = 8;
   private static final int COPY_STEP_BYTES = 1 << 20;
 
   private final String self;
@@ -39,8 +37,8 @@ final class SuffixBuilder {
   private final Parts parts;
   private final Workers workers;
 
-  /** A job with its own node's files, and the slices that it pulled from the others. */
-  private record Inputs(SuffixJob job, List<StoredFile> own, List<MemorySegment> pulled) {}
+  /** A range with its own node's files, and the slices that it pulled from the others. */
+  private record Inputs(Range range, List<StoredFile> own, List<MemorySegment> pulled) {}
 
   SuffixBuilder(
       String self, FileStore store, FileCopy copy, Sites sites, Parts parts, Workers workers) {
@@ -52,8 +50,8 @@ final class SuffixBuilder {
     this.workers = workers;
   }
 
-  SuffixSamples sample(SuffixSampleTask task) {
-    var samples = SuffixSamples.newBuilder();
+  TaskResult sample(SuffixSampleTask task) {
+    var samples = TaskResult.newBuilder();
     for (StoredFile file : sites.of(task.getBuild()).store().open(task.getFilesList())) {
       samples.addAllSamples(SuffixCuts.sample(file, task.getStep()));
     }
@@ -63,48 +61,26 @@ final class SuffixBuilder {
   TaskResult run(SuffixTask task) {
     FileStore staged = sites.of(task.getBuild()).store();
     var result = TaskResult.newBuilder();
-    for (List<SuffixJob> jobs : Lists.partition(task.getJobsList(), JOBS_A_PULL)) {
-      try (Parts.Pulled pulled = parts.pull(requests(task.getBuild(), jobs))) {
+    Map<Boolean, List<Supply>> byIsOwn =
+        task.getSuppliesList().stream().collect(partitioningBy(s -> s.getNode().equals(self)));
+    List<Supply> others = byIsOwn.getOrDefault(false, List.of());
+    List<StoredFile> own =
+        byIsOwn.getOrDefault(true, List.of()).stream()
+            .flatMap(supply -> staged.open(supply.getFilesList()).stream())
+            .toList();
+    for (List<Range> ranges : Lists.partition(task.getRangesList(), RANGES_A_PULL)) {
+      try (Parts.Pulled pulled =
+          parts.pull(task.getBuild(), ranges, others, PartsRequest.Builder::setSuffixes)) {
+        List<Inputs> all = new ArrayList<>();
+        for (Range range : ranges) {
+          var slices = others.stream().map(s -> pulled.from(s.getNode()).get(all.size()));
+          all.add(new Inputs(range, own, slices.toList()));
+        }
         result.addAllMade(
-            InParallel.sideBySide(
-                deal(jobs, pulled, staged),
-                inputs -> workers.run(() -> merge(inputs, task, staged))));
+            InParallel.sideBySide(all, inputs -> workers.run(() -> merge(inputs, task, staged))));
       }
     }
     return result.build();
-  }
-
-  private Map<String, PartsRequest> requests(long build, List<SuffixJob> jobs) {
-    Map<String, PartsRequest.Suffixes.Builder> byNode = new HashMap<>();
-    for (SuffixJob job : jobs) {
-      for (SuffixSource source : job.getSourcesList()) {
-        byNode
-            .computeIfAbsent(source.getNode(), _ -> PartsRequest.Suffixes.newBuilder())
-            .setBuild(build)
-            .addJobs(job.toBuilder().clearSources().addSources(source));
-      }
-    }
-    byNode.remove(self);
-    return Maps.transformValues(byNode, its -> PartsRequest.newBuilder().setSuffixes(its).build());
-  }
-
-  /** Takes the parts in the order of {@link #requests}. */
-  private List<Inputs> deal(List<SuffixJob> jobs, Parts.Pulled pulled, FileStore staged) {
-    Map<String, Iterator<MemorySegment>> byNode = new HashMap<>();
-    List<Inputs> all = new ArrayList<>();
-    for (SuffixJob job : jobs) {
-      var inputs = new Inputs(job, new ArrayList<>(), new ArrayList<>());
-      for (SuffixSource source : job.getSourcesList()) {
-        if (source.getNode().equals(self)) {
-          inputs.own().addAll(staged.open(source.getFilesList()));
-        } else {
-          var slices = byNode.computeIfAbsent(source.getNode(), n -> pulled.from(n).iterator());
-          inputs.pulled().add(slices.next());
-        }
-      }
-      all.add(inputs);
-    }
-    return all;
   }
 
   private FileList merge(Inputs inputs, SuffixTask task, FileStore staged) {
@@ -113,12 +89,12 @@ final class SuffixBuilder {
       inputs.pulled().stream()
           .filter(slice -> slice.byteSize() > 0)
           .forEach(slice -> files.add(asFile(slice, slices.store())));
-      SuffixJob job = inputs.job();
+      Range range = inputs.range();
       Optional<FileRef> made;
       if (task.getRelay()) {
-        made = SuffixRuns.slice(files, job.getLow(), job.getHigh(), staged);
+        made = SuffixRuns.slice(files, range.getLow(), range.getHigh(), staged);
       } else {
-        made = SuffixRuns.merge(files, job.getLow(), job.getHigh(), store);
+        made = SuffixRuns.merge(files, range.getLow(), range.getHigh(), store);
         copy.fetch(self, made.stream().toList(), List.of(), task.getBuild());
       }
       return FileList.newBuilder().addAllFiles(made.stream().toList()).build();

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.store.FileStore;
 import org.seqshard.wire.ShardAnswer;
@@ -65,6 +66,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   }
 
   private ShardReply read(ShardRequest request, Replies replies) {
+    Foreground.seen();
     var leftOut = ShardReply.newBuilder();
     List<Target> targets = ranges.open(request.getRangesList(), leftOut);
     if (targets.size() < request.getRangesCount()) {

@@ -1,5 +1,10 @@
 package org.seqshard.ingest;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.grpc.Status;
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -181,12 +186,49 @@ class ChangesTest {
   }
 
   @Test
-  void suffixesPassThroughRelaysWhenTheNodesAreMany(@TempDir Path folder) {
-    try (var wide = new LoadCluster(folder, 7, 2)) {
-      wide.load(COHORT.samples(0, 2));
-      wide.load(COHORT.samples(2, 4));
+  void amongManyNodesEachCallsOnlyItsRowAndColumn(@TempDir Path folder) {
+    try (var wide = new LoadCluster(folder, 8, 2)) {
+      var grid = new Grid(wide.catalog.state().nodes().keySet(), _ -> true);
+      Set<LoadCluster.Call> calls = ConcurrentHashMap.newKeySet();
+      wide.beforeCall = calls::add;
 
-      wide.assertHoldsExactly(COHORT.samples(0, 4));
+      wide.load(COHORT.samples(0, 4));
+      wide.load(COHORT.samples(4, 6));
+
+      var shuffled = Set.of("ReadParts", "RelayUploads", "BuildBins", "MergeSuffixes", "Forward");
+      calls.removeIf(call -> !shuffled.contains(call.method()));
+      wide.beforeCall = _ -> {};
+      assertEquals(shuffled, calls.stream().map(LoadCluster.Call::method).collect(toSet()));
+      for (LoadCluster.Call call : calls) {
+        // The last row is short, so a neighbour stands in for its missing node.
+        assertTrue(
+            grid.row(call.caller().name) == grid.row(call.node())
+                || grid.crossing(call.node(), call.caller().name).equals(call.node()),
+            call::toString);
+      }
+      wide.assertHoldsExactly(COHORT.samples(0, 6));
+    }
+  }
+
+  @Test
+  void loadGoesRoundARelayThatDies(@TempDir Path folder) {
+    try (var wide = new LoadCluster(folder, 6, 2)) {
+      Change batch = wide.upload(COHORT.samples(0, 2));
+      LoadCluster.Node relay = wide.nodes.get(2);
+      var struck = new AtomicBoolean();
+      wide.beforeCall =
+          call -> {
+            if (call.caller().equals(relay) && !struck.getAndSet(true)) {
+              Thread.startVirtualThread(relay::kill);
+              throw Status.UNAVAILABLE.asRuntimeException();
+            }
+          };
+
+      wide.commit(batch);
+
+      assertTrue(struck.get());
+      wide.assertTwoLiveCopies();
+      wide.assertHoldsExactly(COHORT.samples(0, 2));
     }
   }
 

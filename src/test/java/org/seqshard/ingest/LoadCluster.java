@@ -84,7 +84,7 @@ public final class LoadCluster implements AutoCloseable {
   public final List<Node> nodes;
   public volatile Consumer<Call> beforeCall = _ -> {};
 
-  public record Call(Node caller, String method) {}
+  public record Call(Node caller, String node, String method) {}
 
   LoadCluster(Path folder, int size, int mostDirect) {
     this(folder, size, mostDirect, SETTINGS);
@@ -101,7 +101,7 @@ public final class LoadCluster implements AutoCloseable {
             .collect(Collectors.toCollection(CopyOnWriteArrayList::new));
   }
 
-  public final class Node implements ClientInterceptor {
+  public final class Node {
     public final String name;
     public final FileCopy copy;
     private final Supplier<Node> nextRun;
@@ -112,7 +112,7 @@ public final class LoadCluster implements AutoCloseable {
         new Peers(SECURITY) {
           @Override
           public Channel channel(String node) {
-            return ClientInterceptors.intercept(super.channel(node), Node.this);
+            return ClientInterceptors.intercept(super.channel(node), hook(node));
           }
         };
     public final ShardService shard;
@@ -137,11 +137,15 @@ public final class LoadCluster implements AutoCloseable {
                   loads.service(), new FileService(copy, store), shard, gateway.relayService()));
     }
 
-    @Override
-    public <Q, R> ClientCall<Q, R> interceptCall(
-        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-      beforeCall.accept(new Call(this, String.valueOf(method.getBareMethodName())));
-      return next.newCall(method, options);
+    private ClientInterceptor hook(String node) {
+      return new ClientInterceptor() {
+        @Override
+        public <Q, R> ClientCall<Q, R> interceptCall(
+            MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+          beforeCall.accept(new Call(Node.this, node, String.valueOf(method.getBareMethodName())));
+          return next.newCall(method, options);
+        }
+      };
     }
 
     /** Starts a killed node again, which reports the ranges that it holds. */
