@@ -110,7 +110,7 @@ final class PartSource {
     int sample = request.getSample();
     if (request.getKeysCount() == 0) {
       return List.of(
-          Optional.ofNullable(DirectoryFiles.read(files).get(sample))
+          Optional.ofNullable(DirectoryFiles.read(files, id -> id == sample).get(sample))
               .orElseThrow(() -> absent("the directory", sample)));
     }
     return readers.run(

@@ -52,7 +52,7 @@ record Slice(SliceHead head, MemorySegment bytes) {
   }
 
   static List<Slice> read(StoredFile file) {
-    MemorySegment body = file.body();
+    MemorySegment body = file.readAll();
     List<MemorySegment> parts = new ArrayList<>();
     for (long at = 0; at < body.byteSize(); at += Long.BYTES + parts.getLast().byteSize()) {
       parts.add(body.asSlice(at + Long.BYTES, body.get(LONG, at)));

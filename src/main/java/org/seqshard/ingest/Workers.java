@@ -11,8 +11,8 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.net.RpcErrors;
 
 /**
- * Threads for long computations. They have the lowest priority, so that queries win the core, and
- * are platform threads, since a busy virtual thread would hold up every request on its carrier.
+ * Threads for long computations. They have the lowest priority, so that queries win most of a core,
+ * and are platform threads, since a busy virtual thread would hold up every request on its carrier.
  */
 final class Workers implements AutoCloseable {
   private final ExecutorService threads;

@@ -1,7 +1,5 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.store.FileFormat.LONG;
-
 import com.carrotsearch.hppc.BitMixer;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -55,21 +53,28 @@ public final class DirectoryFiles {
   /** Keeps the directories of retained samples whose keys are {@code low} to {@code high - 1}. */
   public static Optional<FileRef> merge(
       List<StoredFile> files, int low, int high, IntPredicate retained, FileStore store) {
-    SortedMap<Integer, MemorySegment> kept = read(files);
-    kept.keySet().removeIf(id -> keyOf(id) < low || keyOf(id) >= high || !retained.test(id));
-    return write(kept, store);
+    return write(
+        read(files, id -> low <= keyOf(id) && keyOf(id) < high && retained.test(id)), store);
   }
 
   /** The bytes of each directory, by sample id. Files of other kinds are passed over. */
   public static SortedMap<Integer, MemorySegment> read(List<StoredFile> files) {
+    return read(files, _ -> true);
+  }
+
+  /** Like {@link #read(List)}, and reads no other directory than those wanted. */
+  public static SortedMap<Integer, MemorySegment> read(
+      List<StoredFile> files, IntPredicate wanted) {
     SortedMap<Integer, MemorySegment> bySample = new TreeMap<>();
     for (StoredFile file : files) {
       if (file.ref().getKind() == FileKind.DIRECTORIES) {
-        MemorySegment body = file.body();
-        for (long at = 0; at < body.byteSize(); ) {
-          MemorySegment directory = body.asSlice(at + HEAD_BYTES, body.get(LONG, at + Long.BYTES));
-          bySample.put((int) body.get(LONG, at), directory);
-          at += HEAD_BYTES + directory.byteSize();
+        for (long at = 0; at < file.size(); ) {
+          int sample = (int) file.readLong(at);
+          long bytes = file.readLong(at + Long.BYTES);
+          if (wanted.test(sample)) {
+            bySample.put(sample, file.read(at + HEAD_BYTES, bytes));
+          }
+          at += HEAD_BYTES + bytes;
         }
       }
     }

@@ -1,7 +1,5 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.store.FileFormat.LONG;
-
 import java.lang.foreign.MemorySegment;
 import org.seqshard.spill.Bisect;
 import org.seqshard.store.StoredFile;
@@ -10,32 +8,32 @@ import org.seqshard.store.StoredFile;
 public final class StagedGenome {
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-  private final MemorySegment body;
+  private final StoredFile file;
   private final long bins;
   private final long tableStart;
 
   public StagedGenome(StoredFile file) {
-    this.body = file.body();
-    this.bins = body.get(LONG, body.byteSize() - Long.BYTES);
-    this.tableStart = body.byteSize() - Long.BYTES - (bins + 1) * ENTRY_BYTES;
+    this.file = file;
+    this.bins = file.readLong(file.size() - Long.BYTES);
+    this.tableStart = file.size() - Long.BYTES - (bins + 1) * ENTRY_BYTES;
   }
 
   /** The {@link BinRecords} with keys from {@code low} to {@code high - 1}, in order of key. */
   public MemorySegment slice(int low, int high) {
     long from = offset(firstFrom(low));
-    return body.asSlice(from, offset(firstFrom(high)) - from);
+    return file.read(from, offset(firstFrom(high)) - from);
   }
 
   /** What {@link Directory#read} takes. */
   public MemorySegment directory() {
-    return body.asSlice(offset(bins), tableStart - offset(bins));
+    return file.read(offset(bins), tableStart - offset(bins));
   }
 
   private long firstFrom(int key) {
-    return Bisect.first(0, bins, entry -> body.get(LONG, tableStart + entry * ENTRY_BYTES) >= key);
+    return Bisect.first(0, bins, entry -> file.readLong(tableStart + entry * ENTRY_BYTES) >= key);
   }
 
   private long offset(long entry) {
-    return body.get(LONG, tableStart + entry * ENTRY_BYTES + Long.BYTES);
+    return file.readLong(tableStart + entry * ENTRY_BYTES + Long.BYTES);
   }
 }

@@ -16,6 +16,7 @@ import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.gateway.Search;
@@ -44,6 +45,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   }
 
   private void query(Exchange exchange) throws IOException {
+    Foreground.seen();
     // A body of 16 MiB is read only by a query that has a heavy place.
     byte[] start = exchange.startOfBody(LIGHT_BODY_BYTES);
     OutputFormat format = OutputFormat.named(exchange.parameter("format").orElse("tsv"));
