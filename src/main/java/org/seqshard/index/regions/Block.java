@@ -2,13 +2,17 @@ package org.seqshard.index.regions;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import java.lang.foreign.MemorySegment;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.spill.ByteReader;
+import org.seqshard.store.StoredFile;
 
-/** The columns of one block of {@link RegionWriter}, opened for one thread. */
+/**
+ * The columns of one block of {@link RegionWriter}, opened for one thread and one request. Each
+ * part is checked when it is first needed.
+ */
 final class Block {
   static final int LIST_COLUMNS = 8;
   static final int REGION_COLUMNS = 3;
@@ -30,11 +34,13 @@ final class Block {
   final PackedColumn length;
   final PackedColumn strand;
 
-  private final MemorySegment file;
+  final Pool pool;
+
+  private final StoredFile file;
   private final int regions;
-  private final long poolAt;
   private final long detailsAt;
   private final long beyondAt;
+  private final long headAt;
   private PackedColumn @Nullable [] details;
   private PackedColumn @Nullable [] beyond;
 
@@ -43,22 +49,25 @@ final class Block {
 
   private int hintSample;
 
-  Block(MemorySegment file, long headerAt, int firstSample, int lastSample) {
-    this.file = file;
-    this.firstSample = firstSample;
-    this.lastSample = lastSample;
-    this.hintSample = firstSample;
-    var header = new ByteReader(file, headerAt);
-    lists = header.smallNumber();
-    regions = header.smallNumber();
-    poolAt = headerAt - header.number();
-    detailsAt = headerAt - header.number();
-    beyondAt = headerAt - header.number();
-    var table = PackedColumn.readTable(file, headerAt - header.number(), REGION_COLUMNS, regions);
+  Block(BlockEntry entry) {
+    file = entry.file();
+    firstSample = entry.firstSample();
+    lastSample = entry.lastSample();
+    hintSample = firstSample;
+    headAt = entry.headAt();
+    file.check(headAt, entry.headBytes());
+    var head = new ByteReader(file.unchecked(), headAt);
+    lists = head.smallNumber();
+    regions = head.smallNumber();
+    long poolAt = headAt - head.number();
+    detailsAt = headAt - head.number();
+    beyondAt = headAt - head.number();
+    pool = new Pool(file, poolAt, detailsAt - poolAt);
+    var table = PackedColumn.readTable(file.unchecked(), head, REGION_COLUMNS, regions);
     startInBin = table[0];
     length = table[1];
     strand = table[2];
-    table = PackedColumn.readTable(file, headerAt - header.number(), LIST_COLUMNS, lists);
+    table = PackedColumn.readTable(file.unchecked(), head, LIST_COLUMNS, lists);
     sample = table[0];
     generation = table[1];
     ordinal = table[2];
@@ -113,25 +122,31 @@ final class Block {
 
   long beyond(int number, int list) {
     if (beyond == null) {
-      beyond = PackedColumn.readTable(file, beyondAt, Beyond.NUMBERS, lists);
+      beyond = table(beyondAt, headAt, Beyond.NUMBERS, lists);
     }
     return beyond[number].get(list);
   }
 
-  /** Where in the file a region has the field at this place of {@link StoredRegion#DETAILS}. */
+  /** Where in the pool a region has the field at this place of {@link StoredRegion#DETAILS}. */
   long detailAt(int detail, int region) {
     if (details == null) {
-      details = PackedColumn.readTable(file, detailsAt, StoredRegion.DETAILS.size(), regions);
+      details = table(detailsAt, beyondAt, StoredRegion.DETAILS.size(), regions);
     }
-    return poolAt + details[detail].get(region);
+    return details[detail].get(region);
+  }
+
+  private PackedColumn[] table(long start, long end, int columns, int rows) {
+    file.check(start, end - start);
+    return PackedColumn.readTable(
+        file.unchecked(), new ByteReader(file.unchecked(), start), columns, rows);
   }
 
   long chromAt(int list) {
-    return poolAt + chrom.get(list);
+    return chrom.get(list);
   }
 
   String chromOf(int list) {
-    return new ByteReader(file, chromAt(list)).text();
+    return new String(requireNonNull(pool.blob(chromAt(list))), UTF_8);
   }
 
   boolean isOnAny(Set<String> chroms) {
@@ -146,17 +161,9 @@ final class Block {
 
   /** Whether any text of the block, such as a name, is one of these. Reads no row. */
   boolean mentions(Set<String> texts, int longestBytes) {
-    for (var pool = new ByteReader(file, poolAt + 1); pool.position() < detailsAt; ) {
-      MemorySegment blob = pool.raw(pool.number() - 1);
-      if (blob.byteSize() <= longestBytes
-          && texts.contains(new String(blob.toArray(JAVA_BYTE), UTF_8))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  byte @Nullable [] blob(long at) {
-    return new ByteReader(file, at).blob();
+    return pool.anyMatch(
+        blob ->
+            blob.byteSize() <= longestBytes
+                && texts.contains(new String(blob.toArray(JAVA_BYTE), UTF_8)));
   }
 }

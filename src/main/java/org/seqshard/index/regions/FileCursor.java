@@ -1,42 +1,55 @@
 package org.seqshard.index.regions;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.index.dna.Candidate;
 
 /** The lists that a merge takes from one file. */
 final class FileCursor implements ListCursor {
   private final RegionFile file;
   private final Retained retained;
-  private final int endBlock;
-  private int block;
+  private final long high;
+  private final RegionList list = new RegionList();
+  private final Queue<BlockEntry> entries = new ArrayDeque<>();
+  private int nextFamily;
+  private @Nullable Block opened;
   private int nextList;
   private int nextRegion;
-  private @Nullable Block opened;
-  private final RegionList list = new RegionList();
 
   FileCursor(RegionFile file, long low, long high, Retained retained) {
     this.file = file;
     this.retained = retained;
-    this.block = file.firstBlockFrom(low);
-    this.endBlock = file.firstBlockFrom(high);
+    this.high = Math.min(high, Candidate.KEYS);
+    this.nextFamily = file.nextFamily(low);
   }
 
   @Override
   public @Nullable ListHead nextList() {
-    for (; block < endBlock; block++) {
+    for (BlockEntry entry = entry(); entry != null; entry = entry()) {
       if (opened == null) {
-        opened = file.open(block);
+        opened = new Block(entry);
         nextList = 0;
       }
       while (nextList < opened.lists) {
         list.moveTo(opened, nextList++);
-        if (retained.test(file.track(block), list.sample(), list.generation())) {
+        if (retained.test(entry.track(), list.sample(), list.generation())) {
           nextRegion = 0;
-          return list.head(file.family(block), file.track(block));
+          return list.head(entry);
         }
       }
       opened = null;
+      entries.remove();
     }
     return null;
+  }
+
+  private @Nullable BlockEntry entry() {
+    if (entries.isEmpty() && nextFamily < high) {
+      entries.addAll(file.entriesOf(nextFamily));
+      nextFamily = file.nextFamily(nextFamily + 1L);
+    }
+    return entries.peek();
   }
 
   @Override

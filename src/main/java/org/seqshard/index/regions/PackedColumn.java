@@ -3,7 +3,6 @@ package org.seqshard.index.regions;
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.Objects;
 import org.seqshard.spill.ByteReader;
 import org.seqshard.spill.ByteWriter;
 import org.seqshard.store.BitPacking;
@@ -38,8 +37,6 @@ final class PackedColumn {
 
   /** Puts some rows' values at the front of the array, or of a new one if that is too short. */
   long[] unpack(int firstRow, int rows, long[] reusable) {
-    // A file can be damaged while it is open, and its sizes must not then size arrays.
-    Objects.checkIndex(rows, 2 * CopyPlan.MAX_REGIONS_PER_BIN);
     long[] values = reusable.length < rows ? new long[rows + rows / 4] : reusable;
     if (bits == 0) {
       Arrays.fill(values, 0, rows, least);
@@ -60,8 +57,8 @@ final class PackedColumn {
     return least + mask;
   }
 
-  static PackedColumn[] readTable(MemorySegment file, long offset, int columns, int rows) {
-    var header = new ByteReader(file, offset);
+  /** Leaves the reader at the table's end. The caller checks all of the table. */
+  static PackedColumn[] readTable(MemorySegment file, ByteReader header, int columns, int rows) {
     var table = new PackedColumn[columns];
     for (int i = 0; i < columns; i++) {
       table[i] = new PackedColumn(file, header.signed(), header.smallNumber());
@@ -71,6 +68,7 @@ final class PackedColumn {
       column.firstBit = bit;
       bit += ((long) rows * column.bits + 7) & ~7L;
     }
+    var _ = header.raw(bit / Byte.SIZE - header.position());
     return table;
   }
 

@@ -3,61 +3,77 @@ package org.seqshard.index.regions;
 import static org.seqshard.store.FileFormat.INT;
 import static org.seqshard.store.FileFormat.LONG;
 
-import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.spill.Bisect;
 import org.seqshard.spill.ByteReader;
 import org.seqshard.store.StoredFile;
 
 /** The directory of blocks in a file that {@link RegionWriter} wrote. Thread-safe. */
 final class RegionFile {
-  static final int ENTRY_BYTES = 24;
+  static final int ENTRY_BYTES = 28;
 
-  private final MemorySegment body;
-  private final MemorySegment directory;
+  private final StoredFile file;
+  private final long directoryAt;
+  private final int blocks;
   private final List<String> tracks;
 
   RegionFile(StoredFile file) {
-    this.body = file.body();
-    long directoryAt = body.get(LONG, body.byteSize() - 2L * Long.BYTES);
-    long tracksAt = body.get(LONG, body.byteSize() - Long.BYTES);
-    this.directory = body.asSlice(directoryAt, tracksAt - directoryAt);
-    var names = new ByteReader(body, tracksAt);
+    this.file = file;
+    this.directoryAt = file.readLong(file.size() - 2L * Long.BYTES);
+    long tracksAt = file.readLong(file.size() - Long.BYTES);
+    this.blocks = Math.toIntExact((tracksAt - directoryAt) / ENTRY_BYTES);
+    var names = new ByteReader(file.read(tracksAt, file.size() - tracksAt), 0);
     this.tracks = Stream.generate(names::text).limit(names.number()).toList();
   }
 
-  int blocks() {
-    return (int) (directory.byteSize() / ENTRY_BYTES);
+  /** The lowest key from this one on that has a block, or {@link Candidate#KEYS}. */
+  int nextFamily(long from) {
+    int block = search(from);
+    checkAround(block, block);
+    return block == blocks ? Candidate.KEYS : cell(block, 0);
   }
 
-  /** The first block of this family or a later one. */
-  int firstBlockFrom(long family) {
-    return (int) Bisect.first(0, blocks(), block -> family((int) block) >= family);
+  /** In file order. */
+  List<BlockEntry> entriesOf(int family) {
+    int first = search(family);
+    int end = first;
+    while (end < blocks && cell(end, 0) == family) {
+      end++;
+    }
+    checkAround(first, end);
+    List<BlockEntry> entries = new ArrayList<>(end - first);
+    for (int block = first; block < end; block++) {
+      entries.add(
+          new BlockEntry(
+              file,
+              family,
+              tracks.get(cell(block, 1)),
+              cell(block, 2),
+              cell(block, 3),
+              file.unchecked().get(LONG, entryAt(block + 1) - Long.BYTES),
+              cell(block, 4)));
+    }
+    return entries;
   }
 
-  int family(int block) {
-    return entry(block, 0);
+  /** Reads unchecked bytes. The directory is sorted, so the entries beside the result prove it. */
+  private int search(long family) {
+    return (int) Bisect.first(0, blocks, block -> cell((int) block, 0) >= family);
   }
 
-  String track(int block) {
-    return tracks.get(entry(block, 1));
+  private void checkAround(int first, int end) {
+    long from = entryAt(Math.max(0, first - 1));
+    file.check(from, entryAt(Math.min(blocks, end + 1)) - from);
   }
 
-  int firstSample(int block) {
-    return entry(block, 2);
+  private long entryAt(int block) {
+    return directoryAt + (long) block * ENTRY_BYTES;
   }
 
-  int lastSample(int block) {
-    return entry(block, 3);
-  }
-
-  Block open(int block) {
-    long headerAt = directory.get(LONG, (block + 1L) * ENTRY_BYTES - Long.BYTES);
-    return new Block(body, headerAt, firstSample(block), lastSample(block));
-  }
-
-  private int entry(int block, int cell) {
-    return directory.get(INT, (long) block * ENTRY_BYTES + (long) cell * Integer.BYTES);
+  private int cell(int block, int cell) {
+    return file.unchecked().get(INT, entryAt(block) + (long) cell * Integer.BYTES);
   }
 }

@@ -1,12 +1,11 @@
 package org.seqshard.index.regions;
 
-import com.carrotsearch.hppc.IntHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.store.StoredFile;
 
 /** The REGIONS files of one bin range, opened for reading. Thread-safe. */
@@ -26,50 +25,36 @@ public final class RegionIndex {
             .toList());
   }
 
-  /** The ascending keys of the families that have a list. */
-  public int[] families() {
-    var keys = new IntHashSet();
+  /** The lowest key from this one on that has a list, or {@link Candidate#KEYS}. */
+  int nextFamily(int from) {
+    int next = Candidate.KEYS;
     for (RegionFile file : files) {
-      for (int block = 0; block < file.blocks(); block++) {
-        keys.add(file.family(block));
-      }
+      next = Math.min(next, file.nextFamily(from));
     }
-    int[] sorted = keys.toArray();
-    Arrays.sort(sorted);
-    return sorted;
+    return next;
   }
 
   /** Shows the visitor each list of the family, with its track. Some lists are empty. */
   public void forEachList(int family, BiConsumer<String, RegionList> visitor) {
-    for (RegionFile file : files) {
-      for (int i = file.firstBlockFrom(family);
-          i < file.blocks() && file.family(i) == family;
-          i++) {
-        Block block = file.open(i);
-        var list = new RegionList();
-        for (int index = 0; index < block.lists; index++) {
-          list.moveTo(block, index);
-          visitor.accept(file.track(i), list);
-        }
+    var list = new RegionList();
+    for (BlockEntry entry : entries(family, _ -> true)) {
+      var block = new Block(entry);
+      for (int index = 0; index < block.lists; index++) {
+        list.moveTo(block, index);
+        visitor.accept(entry.track(), list);
       }
     }
   }
 
-  /** The family's blocks of a track that may hold one of the samples. */
-  List<Block> blocks(int family, String track, BitSet samples) {
-    List<Block> blocks = new ArrayList<>();
+  List<BlockEntry> entries(int family, Predicate<BlockEntry> isWanted) {
+    List<BlockEntry> wanted = new ArrayList<>();
     for (RegionFile file : files) {
-      for (int i = file.firstBlockFrom(family);
-          i < file.blocks() && file.family(i) == family;
-          i++) {
-        if (file.track(i).equals(track)) {
-          int sample = samples.nextSetBit(file.firstSample(i));
-          if (sample >= 0 && sample <= file.lastSample(i)) {
-            blocks.add(file.open(i));
-          }
+      for (BlockEntry entry : file.entriesOf(family)) {
+        if (isWanted.test(entry)) {
+          wanted.add(entry);
         }
       }
     }
-    return blocks;
+    return wanted;
   }
 }

@@ -124,11 +124,11 @@ public final class RegionList {
     return -1;
   }
 
-  ListHead head(int family, String track) {
+  ListHead head(BlockEntry entry) {
     long[] numbers = new long[Beyond.NUMBERS];
     Arrays.setAll(numbers, this::beyond);
     return new ListHead(
-        new ListHead.Key(family, track, sample(), generation(), ordinal()),
+        new ListHead.Key(entry.family(), entry.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
         numbers,
         size);
@@ -137,7 +137,7 @@ public final class RegionList {
   StoredRegion stored(int region) {
     byte[] @Nullable [] details = new byte[StoredRegion.DETAILS.size()][];
     for (int detail = 0; detail < details.length; detail++) {
-      details[detail] = block.blob(detailAt(detail, region));
+      details[detail] = block.pool.blob(detailAt(detail, region));
     }
     return new StoredRegion(start(region), end(region), strand(region), details);
   }

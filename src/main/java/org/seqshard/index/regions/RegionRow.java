@@ -47,13 +47,13 @@ final class RegionRow extends Row {
   private @Nullable Object decode(Field field, Block block, long at) {
     if (field == Field.ATTRIBUTES) {
       // These can be too large to keep many of.
-      return FieldBytes.decode(field, block.blob(at));
+      return FieldBytes.decode(field, block.pool.blob(at));
     }
     int slot = field.getNumber() * CACHED_PER_FIELD + (int) (at % CACHED_PER_FIELD);
     if (cachedAt[slot] != at || cachedIn[slot] != block) {
       cachedAt[slot] = at;
       cachedIn[slot] = block;
-      cached[slot] = FieldBytes.decode(field, block.blob(at));
+      cached[slot] = FieldBytes.decode(field, block.pool.blob(at));
     }
     return cached[slot];
   }

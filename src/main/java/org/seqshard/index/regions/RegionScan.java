@@ -1,11 +1,13 @@
 package org.seqshard.index.regions;
 
-import com.google.common.primitives.Ints;
 import java.util.BitSet;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
 import org.seqshard.rows.RowCollector;
 import org.seqshard.rows.RowGroups;
@@ -47,41 +49,53 @@ public final class RegionScan {
     RowCollector rows = RowCollector.of(scan, sink);
     for (RegionIndex range : ranges) {
       var worker = new RegionScan(scan, range, rows, cancellation);
-      int[] families =
-          scan.hasFamilies() ? Ints.toArray(scan.getFamilies().getKeysList()) : range.families();
-      for (int family : families) {
+      PrimitiveIterator.OfInt families = families(scan, range).iterator();
+      while (families.hasNext()) {
         cancellation.check();
-        worker.read(family);
+        worker.read(families.nextInt());
       }
     }
     rows.finish();
   }
 
+  private static IntStream families(Scan scan, RegionIndex range) {
+    return scan.hasFamilies()
+        ? scan.getFamilies().getKeysList().stream().mapToInt(key -> key)
+        : IntStream.iterate(
+            range.nextFamily(0), key -> key < Candidate.KEYS, key -> range.nextFamily(key + 1));
+  }
+
   private void read(int family) {
     for (UnpackedLists left : lefts) {
-      for (Block block : left.track.blocks(family)) {
-        if (join != null && !hasPartners(family)) {
-          return;
-        }
-        int first = samples.nextSetBit(block.firstSample);
-        while (first >= 0 && first <= block.lastSample) {
-          int last = lastOfRun(first, block);
-          left.load(block, first, last);
-          if (join != null) {
-            join(family, left, first, last, join);
-          } else {
-            list(left);
-          }
-          first = samples.nextSetBit(last + 1);
+      for (int number = 0; number < left.track.enter(family); number++) {
+        Block block = left.track.block(number, 0, Integer.MAX_VALUE);
+        if (block != null && (join == null || hasPartners(family, block))) {
+          read(family, left, block);
         }
       }
     }
   }
 
-  private boolean hasPartners(int family) {
+  private void read(int family, UnpackedLists left, Block block) {
+    int first = samples.nextSetBit(block.firstSample);
+    while (first >= 0 && first <= block.lastSample) {
+      int last = lastOfRun(first, block);
+      left.load(block, first, last);
+      if (join != null) {
+        join(family, left, first, last, join);
+      } else {
+        list(left);
+      }
+      first = samples.nextSetBit(last + 1);
+    }
+  }
+
+  private boolean hasPartners(int family, Block left) {
     for (UnpackedLists right : rights) {
-      if (right.track.blocks(family).length > 0) {
-        return true;
+      for (int number = 0; number < right.track.enter(family); number++) {
+        if (right.track.block(number, left.firstSample, left.lastSample) != null) {
+          return true;
+        }
       }
     }
     return false;
@@ -101,8 +115,9 @@ public final class RegionScan {
 
   private void join(int family, UnpackedLists left, int first, int last, RegionJoin join) {
     for (UnpackedLists right : rights) {
-      for (Block block : right.track.blocks(family)) {
-        if (block.firstSample <= last && block.lastSample >= first) {
+      for (int number = 0; number < right.track.enter(family); number++) {
+        Block block = right.track.block(number, first, last);
+        if (block != null) {
           right.load(block, first, last);
           join.run(left, right);
         }

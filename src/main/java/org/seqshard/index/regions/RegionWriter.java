@@ -24,11 +24,13 @@ import org.seqshard.store.FileOutput;
  *   pool       a zero byte for null, then chroms, names, types, scores and attributes as blobs
  *   details    table, a row a region: pool offsets of name, type, score and attributes
  *   beyond     table, a row a list: the numbers of Beyond
- *   regions    table, a row a region: start less the bin's start, length, strand
- *   lists      table, a row a list: sample, generation, ordinal, regions up to its end,
+ *   head       all that a track test or a join reads, so that one check covers it:
+ *     header   varints: lists, regions, then how far back each of the three parts above starts
+ *     regions  table, a row a region: start less the bin's start, length, strand
+ *     lists    table, a row a list: sample, generation, ordinal, regions up to its end,
  *              chrom's pool offset, bin's start, bin's length, halo
- *   header     varints: lists, regions, then how far back each of the five parts starts
- * directory    for each block: family, track, first and last sample (4 each), header's offset (8)
+ * directory    for each block: family, track, first and last sample, head's size (4 each),
+ *              head's offset (8)
  * tracks       their number, then their names
  * trailer      offsets of the directory and of the tracks (8 each)
  * </pre>
@@ -36,8 +38,11 @@ import org.seqshard.store.FileOutput;
  * Tables are those of {@link PackedColumn}; varints and blobs those of {@link ByteWriter}.
  */
 final class RegionWriter {
-  /** Bounds the heap. A list is never cut, so a block may pass this by one list. */
-  private static final int BLOCK_ROWS = 1 << 16;
+  /**
+   * Bounds what a look-up of one list must check, to some 6 microseconds. A list is never cut, so a
+   * block may pass this by one list.
+   */
+  private static final int BLOCK_ROWS = 1 << 14;
 
   /** Past this size, a pool's new entries are no longer remembered for reuse. */
   private static final int SHARED_POOL_BYTES = 1 << 20;
@@ -128,21 +133,20 @@ final class RegionWriter {
     int lastSample = (int) lists[0].get(lists[0].size() - 1);
     bytes.clear().number(lists[0].size()).number(regions[0].size());
     long[] parts = {
-      poolAt,
-      PackedColumn.writeTable(details, out),
-      PackedColumn.writeTable(beyond, out),
-      PackedColumn.writeTable(regions, out),
-      PackedColumn.writeTable(lists, out)
+      poolAt, PackedColumn.writeTable(details, out), PackedColumn.writeTable(beyond, out)
     };
-    long headerAt = out.position();
+    long headAt = out.position();
     for (long part : parts) {
-      bytes.number(headerAt - part);
+      bytes.number(headAt - part);
     }
     out.write(bytes.segment());
+    PackedColumn.writeTable(regions, out);
+    PackedColumn.writeTable(lists, out);
     int track = tracks.computeIfAbsent(blockKey.track(), _ -> tracks.size());
     var entry = ByteBuffer.allocate(RegionFile.ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     entry.putInt(blockKey.family()).putInt(track).putInt(blockKey.sample()).putInt(lastSample);
-    directory.write(MemorySegment.ofArray(entry.putLong(headerAt).array()));
+    entry.putInt(Math.toIntExact(out.position() - headAt)).putLong(headAt);
+    directory.write(MemorySegment.ofArray(entry.array()));
     pooled = new HashMap<>();
   }
 

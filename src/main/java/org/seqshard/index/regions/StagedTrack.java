@@ -1,8 +1,5 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
-
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -27,28 +24,32 @@ import org.seqshard.store.StoredFile;
  * </pre>
  */
 public final class StagedTrack {
-  private final MemorySegment body;
+  private final StoredFile file;
   private final int lists;
   private final long offsetsAt;
 
   public StagedTrack(StoredFile file) {
-    this.body = file.body();
-    this.lists = body.get(INT, body.byteSize() - Integer.BYTES);
-    this.offsetsAt = body.byteSize() - Integer.BYTES - (lists + 1L) * Long.BYTES;
+    this.file = file;
+    this.lists = file.readInt(file.size() - Integer.BYTES);
+    this.offsetsAt = file.size() - Integer.BYTES - (lists + 1L) * Long.BYTES;
   }
 
   /** The lists of the families from low to high - 1, as bytes that need nothing else to be read. */
   public MemorySegment slice(long low, long high) {
     long from = offsetOfFamily(low);
-    return body.asSlice(from, offsetOfFamily(high) - from);
+    return file.read(from, offsetOfFamily(high) - from);
   }
 
   private long offsetOfFamily(long family) {
-    return offset(Bisect.first(0, lists, i -> new ByteReader(body, offset(i)).number() >= family));
+    return offset(Bisect.first(0, lists, i -> familyAt(offset(i)) >= family));
+  }
+
+  private long familyAt(long offset) {
+    return new ByteReader(file.read(offset, Long.BYTES), 0).number();
   }
 
   private long offset(long list) {
-    return body.get(LONG, offsetsAt + list * Long.BYTES);
+    return file.readLong(offsetsAt + list * Long.BYTES);
   }
 
   /** The sorter holds each list's regions, under the file order of its bin. */

@@ -23,7 +23,13 @@ final class TrackLists {
   private BitSet holders = new BitSet();
 
   private int family = -1;
-  private Block[] blocks = {};
+  private List<BlockEntry> entries = List.of();
+
+  /** By entry; null until it is opened, and if it is useless. */
+  private @Nullable Block[] blocks = {};
+
+  private final BitSet opened = new BitSet();
+
   private int sample = -1;
   private int ordinal;
   private boolean found;
@@ -48,21 +54,36 @@ final class TrackLists {
     return list;
   }
 
-  /** Moves to the family, and gives those of its blocks that may matter. */
-  Block[] blocks(int family) {
+  /** Moves to the family, and says how many of its blocks may hold one of the samples. */
+  int enter(int family) {
     if (family != this.family) {
       this.family = family;
-      List<Block> opened = index.blocks(family, name(), samples);
-      opened.removeIf(isUseless);
-      blocks = opened.toArray(new Block[0]);
+      entries =
+          index.entries(family, entry -> entry.track().equals(name()) && entry.mayHoldAny(samples));
+      blocks = new Block[entries.size()];
+      opened.clear();
       sample = -1;
     }
-    return blocks;
+    return blocks.length;
+  }
+
+  /** One of the family's blocks, unless it is useless or has none of these samples. */
+  @Nullable Block block(int number, int firstSample, int lastSample) {
+    BlockEntry entry = entries.get(number);
+    if (lastSample < entry.firstSample() || firstSample > entry.lastSample()) {
+      return null;
+    }
+    if (!opened.get(number)) {
+      opened.set(number);
+      var block = new Block(entry);
+      blocks[number] = isUseless.test(block) ? null : block;
+    }
+    return blocks[number];
   }
 
   /** The list of the bin in which the row was found; null if its contig has no such regions. */
   @Nullable RegionList of(Row row) {
-    blocks(row.family);
+    enter(row.family);
     if (row.sample != sample || row.ordinal != ordinal) {
       sample = row.sample;
       ordinal = row.ordinal;
@@ -72,8 +93,9 @@ final class TrackLists {
   }
 
   private boolean find() {
-    for (Block block : blocks) {
-      if (sample < block.firstSample || sample > block.lastSample) {
+    for (int number = 0; number < blocks.length; number++) {
+      Block block = block(number, sample, sample);
+      if (block == null) {
         continue;
       }
       if (moveIfSought(block, block.guess(sample))) {

@@ -76,7 +76,7 @@ class RegionFilesTest {
                 .orElseThrow());
 
     assertEquals(List.of("kept"), column(scan(merged, 2, listing(Field.NAME)), 0));
-    byte[] bytes = merged.body().toArray(ValueLayout.JAVA_BYTE);
+    byte[] bytes = merged.readAll().toArray(ValueLayout.JAVA_BYTE);
     assertFalse(new String(bytes, StandardCharsets.ISO_8859_1).contains("gone"));
     assertTrue(RegionFiles.merge(List.of(file), 0, 10, (_, _, _) -> false, store).isEmpty());
   }

@@ -1,0 +1,23 @@
+package org.seqshard.index.regions;
+
+import java.util.BitSet;
+import org.seqshard.store.StoredFile;
+
+/**
+ * What a file's directory says of a block.
+ *
+ * @param headAt where the part that every reader needs begins
+ */
+record BlockEntry(
+    StoredFile file,
+    int family,
+    String track,
+    int firstSample,
+    int lastSample,
+    long headAt,
+    int headBytes) {
+  boolean mayHoldAny(BitSet samples) {
+    int sample = samples.nextSetBit(firstSample);
+    return sample >= 0 && sample <= lastSample;
+  }
+}

@@ -1,0 +1,64 @@
+package org.seqshard.index.regions;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.spill.ByteReader;
+import org.seqshard.store.FileFormat;
+import org.seqshard.store.StoredFile;
+
+/**
+ * A block's texts and other blobs, known by their offsets. Checks what it reads, for one request.
+ */
+final class Pool {
+  private static final int MAX_LENGTH_BYTES = 5;
+
+  private final StoredFile file;
+  private final long start;
+  private final long bytes;
+
+  /** Blobs are checked singly until that has cost as much as checking them all. */
+  private long singleChecksLeft;
+
+  Pool(StoredFile file, long start, long bytes) {
+    this.file = file;
+    this.start = start;
+    this.bytes = bytes;
+    this.singleChecksLeft = bytes / FileFormat.BLOCK_BYTES / 2;
+  }
+
+  byte @Nullable [] blob(long offset) {
+    if (offset == 0) {
+      return null;
+    }
+    long at = start + offset;
+    if (singleChecksLeft > 0) {
+      singleChecksLeft--;
+      var length = new ByteReader(file.read(at, MAX_LENGTH_BYTES), 0);
+      long size = length.number() - 1;
+      return file.read(at + length.position(), size).toArray(JAVA_BYTE);
+    }
+    checkAll();
+    return new ByteReader(file.unchecked(), at).blob();
+  }
+
+  /** Shows the test each blob, until it is true of one. */
+  boolean anyMatch(Predicate<MemorySegment> test) {
+    checkAll();
+    for (var in = new ByteReader(file.unchecked(), start + 1); in.position() < start + bytes; ) {
+      if (test.test(in.raw(in.number() - 1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void checkAll() {
+    if (singleChecksLeft >= 0) {
+      file.check(start, bytes);
+      singleChecksLeft = -1;
+    }
+  }
+}
