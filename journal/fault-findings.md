@@ -6,7 +6,7 @@ The harness was written apart from the engine, from the interface and the docs, 
 
 | finding | how it showed | fix |
 | --- | --- | --- |
-| **An acknowledged sample could be lost.** A removal lay unread in a paused node's socket. Its client gave up, removed the sample through another node, and loaded it again as version 3. The node woke and removed it as version 4. | By hand, with `kill -STOP` and `curl`, after reading the guard against late commits: it compared with the state when the request was *read*. | Each try names the version that its client saw, and is refused if its samples have changed since. That costs one more call for each try. A raw HTTP client must send `since` itself. |
+| **An acknowledged sample could be lost.** A removal lay unread in a paused node's socket. Its client gave up, removed the sample through another node, and loaded it again as version 3. The node woke and removed it as version 4. | By hand, with `kill -STOP` and `curl`, after reading the guard against late commits: it compared with the state when the request was *read*. | Each try names the version that its client saw, and is refused if its samples have changed since. That costs one more call for each try. A request without `since` may name only new samples. A redirect that adds `since` would also prove that the client still listens, but curl does not follow one by default. |
 | **A revoked admin could make changes.** A node that was cut off went by the users it last knew, and retried the change until the partition ended. | `REVOKED_TOKENS_STAY_OUT`, in 3 of 12 partitions of the first run that tried such tokens. | A token that no majority confirms gets only status, metrics and the names of missing ranges. |
 | **A load could hang for ever.** If `100 Continue` is over 5 s late, the JDK 25 client takes it for the final reply and waits for the end of its body. An upload that merely queues behind others can be that late. | `RECOVERY`: a client was stuck after a cut link. Its stack led to the JDK's `Exchange.expectContinue`. | The client no longer sends `Expect`. A refused upload now costs its transfer. Retrying on a 100 was the other option, but on a busy node every try would be late. |
 | **A damaged `catalog/identity` kept a node from starting,** and a restart of everything then waited for that voter. | `RECOVERY`, by accident: the harness had not synced a folder that it rolled back, and a later loss of power emptied the file. | The node draws a new identity. The harness syncs. |

@@ -165,7 +165,7 @@ paths:
       description: >
         Safe to repeat on any node, which is the way to settle OUTCOME_UNKNOWN or a lost connection.
         After UPLOAD_LOST, upload the files in error.uploads again.
-      parameters: [{ name: since, in: query, schema: { type: integer }, description: "The newest version just before this request. The change is refused with UNAVAILABLE if its samples have changed since, so a request that a paused node reads late undoes nothing." }]
+      parameters: [{ name: since, in: query, schema: { type: integer }, description: "The newest version just before this request. The change is refused with UNAVAILABLE if its samples have changed since, so a request that a paused node reads late undoes nothing. Without it, a change to a sample that exists or has existed is refused with CONFLICT." }]
       requestBody:
         required: true
         content:

@@ -75,11 +75,7 @@ public final class ClusterEngine implements Engine, FamilyFinder {
             .addAllChroms(chroms)
             .setFirst(start)
             .setLast(end);
-    return directories.locate(work.build()).stream()
-        .mapToInt(Directories.Place::key)
-        .distinct()
-        .sorted()
-        .toArray();
+    return directories.families(work.build());
   }
 
   private Scan withTracks(Scan scan) {

@@ -1,6 +1,7 @@
 package org.seqshard.gateway;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.seqshard.index.bins.DirectoryFiles;
@@ -19,12 +20,24 @@ record Directories(Layout layout, Scatter.Context context) {
     return layout.bins().routes().get(layout.bins().lastWith(DirectoryFiles.keyOf(sample)));
   }
 
-  List<Place> locate(LocateWork work) {
-    List<Need> needs =
-        work.getSamplesList().stream().map(this::routeOf).distinct().map(Need::whole).toList();
-    Errand errand = Errand.of(ShardRequest.newBuilder().setLocate(work), needs, 0);
+  /** The keys of the bins found, in order. */
+  int[] families(LocateWork work) {
+    var keys = new BitSet();
+    try (RowSource rows = ask(work)) {
+      for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (int row = 0; row < batch.rows(); row++) {
+          keys.set((int) number(batch, 0, row));
+        }
+      }
+    }
+    return keys.stream().toArray();
+  }
+
+  /** All of a sample's bins. */
+  List<Place> places(int sample) {
+    var work = LocateWork.newBuilder().addSamples(sample).setLast(Long.MAX_VALUE).setPlaces(true);
     List<Place> places = new ArrayList<>();
-    try (RowSource rows = ScanRunner.rows(errand, context)) {
+    try (RowSource rows = ask(work.build())) {
       for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.rows(); row++) {
           String chrom = (String) Objects.requireNonNull(batch.columns().get(1).get(row));
@@ -38,6 +51,12 @@ record Directories(Layout layout, Scatter.Context context) {
       }
     }
     return places;
+  }
+
+  private RowSource ask(LocateWork work) {
+    List<Need> needs =
+        work.getSamplesList().stream().map(this::routeOf).distinct().map(Need::whole).toList();
+    return ScanRunner.rows(Errand.of(ShardRequest.newBuilder().setLocate(work), needs, 0), context);
   }
 
   private static long number(RowBatch batch, int column, int row) {

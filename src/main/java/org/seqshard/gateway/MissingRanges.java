@@ -11,7 +11,6 @@ import org.seqshard.common.Strand;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.plan.Dataset;
 import org.seqshard.wire.Bound;
-import org.seqshard.wire.LocateWork;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.SampleRecord;
@@ -22,6 +21,9 @@ final class MissingRanges {
   private static final int RANGES_IN_MESSAGE = 8;
   private static final int LOCI_IN_RANGE = 20;
 
+  /** Every contig has a bin, and an example holds all its bins in the heap. */
+  private static final int MOST_EXAMPLE_CONTIGS = 30_000;
+
   /** The bins of one sample, to say what a bin range holds. */
   record Example(String sample, List<Directories.Place> places) {
     static final Example NONE = new Example("", List.of());
@@ -30,11 +32,11 @@ final class MissingRanges {
     static Example find(Dataset dataset, Directories directories) {
       long now = System.nanoTime();
       for (SampleRecord sample : dataset.samples()) {
-        if (directories.routeOf(sample.getId()).replicas().stream()
-            .anyMatch(n -> !n.suspect(now))) {
-          var work = LocateWork.newBuilder().addSamples(sample.getId()).setLast(Long.MAX_VALUE);
+        if (sample.getContigs() <= MOST_EXAMPLE_CONTIGS
+            && directories.routeOf(sample.getId()).replicas().stream()
+                .anyMatch(n -> !n.suspect(now))) {
           try {
-            return new Example(sample.getName(), directories.locate(work.build()));
+            return new Example(sample.getName(), directories.places(sample.getId()));
           } catch (SeqshardException alsoMissing) {
             return NONE;
           }

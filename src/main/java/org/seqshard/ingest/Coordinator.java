@@ -1,6 +1,7 @@
 package org.seqshard.ingest;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.seqshard.catalog.Catalog;
@@ -22,21 +23,29 @@ final class Coordinator {
   private final BuildTurns turns;
   private final UploadHolders holders;
   private final Tries tries;
+  private final boolean fenced;
   private final Set<SampleRecord> firstSeen;
 
   Coordinator(
-      Change change, long since, Build.Tools tools, BuildTurns turns, UploadHolders holders) {
+      Change change,
+      Optional<Long> since,
+      Build.Tools tools,
+      BuildTurns turns,
+      UploadHolders holders) {
     this.change = change;
     this.tools = tools;
     this.catalog = tools.catalog();
     this.turns = turns;
     this.holders = holders;
+    this.fenced = since.isPresent();
     this.tries = new Tries(catalog);
     try (Pin pin = catalog.pin()) {
       this.firstSeen =
           recordsOfNamedSamples(pin.state()).stream()
               .filter(
-                  record -> Math.max(record.getFromVersion(), record.getUntilVersion()) <= since)
+                  record ->
+                      Math.max(record.getFromVersion(), record.getUntilVersion())
+                          <= since.orElse(0L))
               .collect(Collectors.toSet());
     }
   }
@@ -105,8 +114,15 @@ final class Coordinator {
     var revision = new Revision(change, state, generation);
     if (revision.earlierOutcome().isEmpty()
         && !firstSeen.containsAll(recordsOfNamedSamples(state))) {
-      throw new Tries.Final(
-          ErrorCode.UNAVAILABLE, "Another change to the same samples came first. Send this again.");
+      throw fenced
+          ? new Tries.Final(
+              ErrorCode.UNAVAILABLE,
+              "Another change to the same samples came first. Send this again.")
+          : new Tries.Final(
+              ErrorCode.CONFLICT,
+              "This change names a sample that exists or has existed, so it must say which version you saw."
+                  + " Send it again with ?since=%d. Nothing was changed."
+                      .formatted(state.version()));
     }
     return revision;
   }

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -109,9 +110,10 @@ public final class Loads implements AutoCloseable {
   /**
    * Returns once the change is acknowledged, which uses up its uploads.
    *
-   * @param since a version after which its samples must not have changed; any later one if unknown
+   * @param since a version after which its samples must not have changed. Without one, they must be
+   *     new.
    */
-  public Outcome commit(Change change, long since) {
+  public Outcome commit(Change change, Optional<Long> since) {
     ChangeRules.check(change);
     Outcome outcome = new Coordinator(change, since, tools, turns, holders).run();
     discard(change.uploads());

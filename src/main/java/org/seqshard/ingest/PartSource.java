@@ -110,7 +110,8 @@ final class PartSource {
     int sample = request.getSample();
     if (request.getKeysCount() == 0) {
       return List.of(
-          Optional.ofNullable(DirectoryFiles.read(files, id -> id == sample).get(sample))
+          Optional.ofNullable(DirectoryFiles.list(files).get(sample))
+              .map(DirectoryFiles.Stored::read)
               .orElseThrow(() -> absent("the directory", sample)));
     }
     return readers.run(

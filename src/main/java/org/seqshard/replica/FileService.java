@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import org.seqshard.net.Calls;
 import org.seqshard.store.FileFormat;
 import org.seqshard.store.FileStore;
+import org.seqshard.store.StoredFile;
 import org.seqshard.wire.ChunkRequest;
 import org.seqshard.wire.FetchReply;
 import org.seqshard.wire.FetchRequest;
@@ -40,7 +41,12 @@ public final class FileService extends FileTransferGrpc.FileTransferImplBase {
   }
 
   private FileChunk chunk(ChunkRequest request) {
-    MemorySegment rest = store.open(request.getFile()).whole().asSlice(request.getOffset());
+    StoredFile file = store.open(request.getFile());
+    if (request.getOffset() == 0) {
+      // The receiver would notice damage too, but only this node can have the file replaced.
+      file.checkWhole();
+    }
+    MemorySegment rest = file.whole().asSlice(request.getOffset());
     // A copy, so that a slow disk stalls this thread and not a network thread.
     byte[] data = rest.asSlice(0, Math.min(CHUNK_BYTES, rest.byteSize())).toArray(FileFormat.BYTE);
     return FileChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();

@@ -1,10 +1,12 @@
 package org.seqshard.shard;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.seqshard.index.bins.ContigReader;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.dna.Bin;
@@ -17,23 +19,22 @@ import org.seqshard.wire.LocateWork;
 final class Locator {
   private Locator() {}
 
-  /** Rows of key, chrom, start and end. */
   static RowBatch locate(LocateWork work, List<Target> targets) {
-    Set<String> chroms = Set.copyOf(work.getChromsList());
+    return work.getPlaces() ? places(work, targets) : keys(work, targets);
+  }
+
+  /** A row for each key, however many samples have a bin of it. */
+  private static RowBatch keys(LocateWork work, List<Target> targets) {
+    var keys = new BitSet();
+    find(work, targets, bin -> keys.set(bin.key()));
+    long[] column = keys.stream().asLongStream().toArray();
+    return new RowBatch(column.length, List.of(new Column.Longs(column)));
+  }
+
+  /** Rows of key, chrom, start and end. */
+  private static RowBatch places(LocateWork work, List<Target> targets) {
     List<Bin> bins = new ArrayList<>();
-    for (Target target : targets) {
-      var directories = DirectoryFiles.read(target.range().files());
-      for (int sample : work.getSamplesList()) {
-        MemorySegment directory = directories.get(sample);
-        if (directory != null) {
-          Directory.read(directory).bins().stream()
-              .filter(bin -> chroms.isEmpty() || chroms.contains(bin.chrom()))
-              .filter(bin -> bin.start() <= work.getLast())
-              .filter(bin -> work.getFirst() < bin.end() || bin.end() == bin.chromLength())
-              .forEach(bins::add);
-        }
-      }
-    }
+    find(work, targets, bins::add);
     return new RowBatch(
         bins.size(),
         List.of(
@@ -43,5 +44,30 @@ final class Locator {
                 new TextTable(bins.stream().map(Bin::chrom).toList())),
             new Column.Longs(bins.stream().mapToLong(Bin::start).toArray()),
             new Column.Longs(bins.stream().mapToLong(Bin::end).toArray())));
+  }
+
+  private static void find(LocateWork work, List<Target> targets, Consumer<Bin> found) {
+    Set<String> chroms = Set.copyOf(work.getChromsList());
+    Set<Integer> samples = Set.copyOf(work.getSamplesList());
+    for (Target target : targets) {
+      for (var stored : DirectoryFiles.list(target.range().files()).values()) {
+        if (samples.contains(stored.sample())) {
+          find(work, chroms, stored.contigs(), found);
+        }
+      }
+    }
+  }
+
+  private static void find(
+      LocateWork work, Set<String> chroms, ContigReader contigs, Consumer<Bin> found) {
+    while (contigs.hasNext()) {
+      Directory.Contig contig = contigs.next();
+      if (chroms.isEmpty() || chroms.contains(contig.name())) {
+        contig.bins().stream()
+            .filter(bin -> bin.start() <= work.getLast())
+            .filter(bin -> work.getFirst() < bin.end() || bin.end() == bin.chromLength())
+            .forEach(found);
+      }
+    }
   }
 }

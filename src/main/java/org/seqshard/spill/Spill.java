@@ -12,15 +12,24 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.store.FileFormat;
 
-/** Bytes that are appended and then read. All but the last 256 KiB go to a temporary file. */
+/**
+ * Bytes that are appended and then read. All but the last 256 KiB go to a temporary file, which is
+ * checked when it is read and again when it is closed. Damage throws UNAVAILABLE.
+ */
 public final class Spill implements AutoCloseable {
   private static final int BUFFER_BYTES = 1 << 18;
 
   private final Path folder;
   private final ByteWriter buffer = new ByteWriter();
+  private final CRC32C written = new CRC32C();
   private @Nullable FileChannel file;
+  private @Nullable MemorySegment lastRead;
   private @Nullable Arena mapping;
   private long flushedBytes;
   private long size;
@@ -52,9 +61,19 @@ public final class Spill implements AutoCloseable {
       mapping = Arena.ofShared();
     }
     try {
-      return file.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
+      lastRead = file.map(FileChannel.MapMode.READ_ONLY, 0, size, mapping);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    check(lastRead);
+    return lastRead;
+  }
+
+  private void check(MemorySegment all) {
+    if (FileFormat.checksum(all) != (int) written.getValue()) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "A temporary file in " + folder + " was damaged. Try again, and check that disk.");
     }
   }
 
@@ -65,6 +84,7 @@ public final class Spill implements AutoCloseable {
         Path path = Files.createTempFile(folder, "spill", ".tmp");
         file = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
       }
+      written.update(buffer.segment().asByteBuffer());
       for (ByteBuffer rest = buffer.segment().asByteBuffer(); rest.hasRemaining(); ) {
         file.write(rest);
       }
@@ -77,6 +97,17 @@ public final class Spill implements AutoCloseable {
 
   @Override
   public void close() {
+    try {
+      if (lastRead != null && lastRead.byteSize() == flushedBytes) {
+        check(lastRead);
+      }
+    } finally {
+      lastRead = null;
+      release();
+    }
+  }
+
+  private void release() {
     if (mapping != null) {
       mapping.close();
       mapping = null;

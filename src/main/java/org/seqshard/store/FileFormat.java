@@ -54,7 +54,8 @@ public final class FileFormat {
     return HexFormat.of().formatHex(digest.asBytes(), 0, NAME_BYTES);
   }
 
-  static int checksum(MemorySegment bytes) {
+  /** The CRC-32C of bytes of any size, mapped or not. */
+  public static int checksum(MemorySegment bytes) {
     var crc = new CRC32C();
     byte[] copy = new byte[CHECKSUM_STEP_BYTES];
     for (long at = 0; at < bytes.byteSize(); at += copy.length) {

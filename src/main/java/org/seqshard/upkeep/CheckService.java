@@ -75,7 +75,7 @@ public final class CheckService extends CheckerGrpc.CheckerImplBase {
 
   private static List<String> missingDirectories(
       Range range, List<StoredFile> files, List<Integer> samples) {
-    Set<Integer> present = DirectoryFiles.read(files).keySet();
+    Set<Integer> present = DirectoryFiles.list(files).keySet();
     return samples.stream()
         .filter(id -> DirectoryFiles.keyOf(id) >= range.getLow().getKey())
         .filter(id -> DirectoryFiles.keyOf(id) < range.getHigh().getKey())

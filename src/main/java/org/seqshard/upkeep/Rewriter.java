@@ -50,6 +50,8 @@ final class Rewriter {
                   shown.samples()::get,
                   shown,
                   store);
+      // A merge is long, and damage that came after a check would get fresh checksums.
+      inputs.forEach(StoredFile::checkWhole);
       output.ifPresent(merged::add);
     }
     return merged;

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,6 +70,8 @@ class ChangesTest {
     cluster.load(List.of(second));
 
     assertRefused(ErrorCode.UNAVAILABLE, "came first", () -> cluster.commit(removal, 1));
+    Loads raw = cluster.live().getFirst().loads;
+    assertRefused(ErrorCode.CONFLICT, "?since=3", () -> raw.commit(removal, Optional.empty()));
 
     cluster.assertHoldsExactly(List.of(first, second));
   }
@@ -178,7 +181,7 @@ class ChangesTest {
                     .nodes
                     .get(batches.indexOf(batch) % 3)
                     .loads
-                    .commit(batch, Long.MAX_VALUE)
+                    .commit(batch, Optional.empty())
                     .version());
 
     assertEquals(List.of(1L, 2L, 3L, 4L, 5L, 6L), versions.stream().sorted().toList());

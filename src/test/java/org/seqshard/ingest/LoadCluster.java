@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -210,7 +211,7 @@ public final class LoadCluster implements AutoCloseable {
   }
 
   Outcome commit(Change change, long since) {
-    return live().getFirst().loads.commit(change, since);
+    return live().getFirst().loads.commit(change, Optional.of(since));
   }
 
   long suffixEntries() {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -118,7 +119,7 @@ class LoadFaultsTest {
           }
         };
 
-    assertEquals(new Outcome(2, true), coordinator.loads.commit(batch, Long.MAX_VALUE));
+    assertEquals(new Outcome(2, true), coordinator.loads.commit(batch, Optional.empty()));
 
     wakeUp.complete(null);
     cluster.assertTwoLiveCopies();
@@ -140,7 +141,7 @@ class LoadFaultsTest {
         });
     var stale =
         CompletableFuture.supplyAsync(
-            () -> coordinator.loads.commit(batch, Long.MAX_VALUE), Thread::startVirtualThread);
+            () -> coordinator.loads.commit(batch, Optional.empty()), Thread::startVirtualThread);
     paused.join();
 
     assertEquals(2, cluster.load(COHORT.samples(1, 2)).version());
@@ -196,7 +197,7 @@ class LoadFaultsTest {
   private Outcome loadAsAClientWould(List<SampleInput> samples) {
     Change batch = cluster.upload(samples);
     try {
-      return coordinator.loads.commit(batch, Long.MAX_VALUE);
+      return coordinator.loads.commit(batch, Optional.empty());
     } catch (SeqshardException e) {
       assertTrue(
           e.code() == ErrorCode.UPLOAD_LOST || !cluster.live().contains(coordinator), e::toString);

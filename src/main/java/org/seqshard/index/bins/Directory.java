@@ -39,28 +39,13 @@ public final class Directory {
   }
 
   private Directory(MemorySegment bytes) {
-    var in = new ByteReader(bytes, 0);
-    for (int left = in.smallNumber(); left > 0; left--) {
-      contigs.add(readContig(in));
+    var reader = new ContigReader(bytes);
+    while (reader.hasNext()) {
+      contigs.add(reader.next());
+      bins.addAll(contigs.getLast().bins());
     }
     this.bytes = bytes;
-    this.spellingOffset = in.position();
-  }
-
-  private Contig readContig(ByteReader in) {
-    String name = in.text();
-    long headerOffset = in.position();
-    var _ = in.blob();
-    long length = in.number();
-    int first = bins.size();
-    long start = 0;
-    do {
-      int family = in.smallNumber();
-      long end = start + in.number();
-      bins.add(new Bin(family >>> 1, bins.size(), name, length, start, end, (family & 1) == 1));
-      start = end;
-    } while (start < length);
-    return new Contig(name, length, List.copyOf(bins.subList(first, bins.size())), headerOffset);
+    this.spellingOffset = reader.end();
   }
 
   static void writeContig(ByteWriter out, String name, String header, long length) {

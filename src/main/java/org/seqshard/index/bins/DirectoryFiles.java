@@ -1,6 +1,9 @@
 package org.seqshard.index.bins;
 
+import static org.seqshard.store.FileFormat.LONG;
+
 import com.carrotsearch.hppc.BitMixer;
+import com.google.common.collect.Maps;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +24,24 @@ import org.seqshard.wire.FileRef;
  * <pre>
  * long   the sample's id
  * long   the length of its directory
+ * long   the length of the directory without its spelling
  * bytes  the directory
  * </pre>
  */
 public final class DirectoryFiles {
-  private static final int HEAD_BYTES = 2 * Long.BYTES;
+  private static final int HEAD_BYTES = 3 * Long.BYTES;
+
+  /** Where one sample's directory is. */
+  public record Stored(int sample, StoredFile file, long offset, long bytes, long contigsBytes) {
+    public MemorySegment read() {
+      return file.read(offset, bytes);
+    }
+
+    /** Leaves the spelling unread, which in a soft-masked genome is most of the directory. */
+    public ContigReader contigs() {
+      return new ContigReader(file.read(offset, contigsBytes));
+    }
+  }
 
   private DirectoryFiles() {}
 
@@ -44,6 +60,7 @@ public final class DirectoryFiles {
           (sample, directory) -> {
             out.writeLong(sample);
             out.writeLong(directory.byteSize());
+            out.writeLong(new ContigReader(directory).end());
             out.write(directory);
           });
       return Optional.of(out.finish());
@@ -53,28 +70,23 @@ public final class DirectoryFiles {
   /** Keeps the directories of retained samples whose keys are {@code low} to {@code high - 1}. */
   public static Optional<FileRef> merge(
       List<StoredFile> files, int low, int high, IntPredicate retained, FileStore store) {
-    return write(
-        read(files, id -> low <= keyOf(id) && keyOf(id) < high && retained.test(id)), store);
+    SortedMap<Integer, Stored> kept = list(files);
+    kept.keySet().removeIf(id -> keyOf(id) < low || keyOf(id) >= high || !retained.test(id));
+    return write(Maps.transformValues(kept, Stored::read), store);
   }
 
-  /** The bytes of each directory, by sample id. Files of other kinds are passed over. */
-  public static SortedMap<Integer, MemorySegment> read(List<StoredFile> files) {
-    return read(files, _ -> true);
-  }
-
-  /** Like {@link #read(List)}, and reads no other directory than those wanted. */
-  public static SortedMap<Integer, MemorySegment> read(
-      List<StoredFile> files, IntPredicate wanted) {
-    SortedMap<Integer, MemorySegment> bySample = new TreeMap<>();
+  /** By sample id. Files of other kinds are passed over. */
+  public static SortedMap<Integer, Stored> list(List<StoredFile> files) {
+    SortedMap<Integer, Stored> bySample = new TreeMap<>();
     for (StoredFile file : files) {
       if (file.ref().getKind() == FileKind.DIRECTORIES) {
         for (long at = 0; at < file.size(); ) {
-          int sample = (int) file.readLong(at);
-          long bytes = file.readLong(at + Long.BYTES);
-          if (wanted.test(sample)) {
-            bySample.put(sample, file.read(at + HEAD_BYTES, bytes));
-          }
-          at += HEAD_BYTES + bytes;
+          MemorySegment head = file.read(at, HEAD_BYTES);
+          int sample = (int) head.getAtIndex(LONG, 0);
+          long bytes = head.getAtIndex(LONG, 1);
+          at += HEAD_BYTES;
+          bySample.put(sample, new Stored(sample, file, at, bytes, head.getAtIndex(LONG, 2)));
+          at += bytes;
         }
       }
     }

@@ -66,8 +66,7 @@ public record IngestRoutes(Loads loads) {
                 .toList()
                 .toString()));
     exchange.note("removed", change.remove());
-    long since = exchange.number("since", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-    Outcome outcome = loads.commit(change, since);
+    Outcome outcome = loads.commit(change, exchange.number("since", 0, Long.MAX_VALUE));
     exchange.note("version", outcome.version());
     exchange.sendJson(outcome);
   }

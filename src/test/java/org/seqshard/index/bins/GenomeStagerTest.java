@@ -169,7 +169,7 @@ class GenomeStagerTest {
             .mapToObj(
                 id -> {
                   SortedMap<Integer, MemorySegment> one = new TreeMap<>();
-                  one.put(id, MemorySegment.ofArray(new byte[id]));
+                  one.put(id, MemorySegment.ofArray(new byte[1 + id]));
                   return store.open(DirectoryFiles.write(one, store).orElseThrow());
                 })
             .toList();
@@ -177,14 +177,14 @@ class GenomeStagerTest {
 
     var merged = DirectoryFiles.merge(files, 0, middle, id -> id % 3 != 0, store).orElseThrow();
 
-    var kept = DirectoryFiles.read(List.of(store.open(merged)));
+    var kept = DirectoryFiles.list(List.of(store.open(merged)));
     assertEquals(
         IntStream.range(0, 20)
             .filter(id -> id % 3 != 0 && DirectoryFiles.keyOf(id) < middle)
             .boxed()
             .toList(),
         List.copyOf(kept.keySet()));
-    kept.forEach((id, directory) -> assertEquals((long) id, directory.byteSize()));
+    kept.forEach((id, directory) -> assertEquals(1L + id, directory.read().byteSize()));
   }
 
   private GenomeStager.Staged stage(String fasta, int radius) throws IOException {
