@@ -127,6 +127,15 @@ paths:
                 properties: { upload: { type: string }, contigs: { type: integer }, bases: { type: integer } }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/uploads/packed-genome:
+    post:
+      summary: Upload a genome as the command line does, in the pieces of packed.proto (admin)
+      parameters: [{ $ref: "#/components/parameters/File" }]
+      requestBody: { $ref: "#/components/requestBodies/Upload" }
+      responses:
+        "200": { description: As for /v1/uploads/genome }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/uploads/track:
     post:
       summary: Upload a region file for an uploaded genome or a stored sample (admin)

@@ -1,19 +1,17 @@
 package org.seqshard.cli;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.client.Client;
 import org.seqshard.client.Loader;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.Json;
+import org.seqshard.client.Progress;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.Change;
+import org.seqshard.formats.SampleInput;
+import org.seqshard.ingest.Outcome;
 import org.seqshard.synth.Cohort;
 import org.seqshard.synth.CohortFiles;
 import picocli.CommandLine.ArgGroup;
@@ -26,6 +24,7 @@ import picocli.CommandLine.Option;
     description = "Make a synthetic cohort, as files or straight into a cluster.")
 final class SynthCommand implements Callable<Integer> {
   private static final int MOST_SAMPLES = 1_000_000;
+  private static final int MOST_TRIES = 10;
 
   static final class Destination {
     @Option(names = "--out", paramLabel = "DIR", description = "Write files and samples.tsv here.")
@@ -33,19 +32,6 @@ final class SynthCommand implements Callable<Integer> {
 
     @Option(names = "--load", description = "Stream the samples into the cluster.")
     boolean load;
-
-    @Option(
-        names = "--stage",
-        paramLabel = "FILE",
-        description = "Upload only, as this machine's share of a batch, and write a receipt.")
-    @Nullable Path receipt;
-
-    @Option(
-        names = "--commit",
-        paramLabel = "FILE",
-        arity = "1..*",
-        description = "Commit the shares of these receipts as one version.")
-    List<Path> receipts = List.of();
   }
 
   @ArgGroup(multiplicity = "1")
@@ -77,40 +63,59 @@ final class SynthCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     try (Client client = connection.open()) {
-      if (destination.load) {
-        load(client, cohort);
-      } else if (destination.receipt != null) {
-        Change share = Loader.stage(client, cohort.samples(first, first + samples));
-        Files.write(destination.receipt, Json.write(share));
-      } else {
-        System.out.println("version " + client.commit(joined(destination.receipts)).version());
+      // Knowing many nodes, it outlives those that it was told of.
+      Client wide = client.widened();
+      for (int from = first; from < first + samples; from += batch) {
+        load(wide, cohort.samples(from, Math.min(from + batch, first + samples)));
       }
     }
     return ExitCode.OK;
   }
 
-  private void load(Client client, Cohort cohort) {
-    for (int from = first; from < first + samples; from += batch) {
-      int to = Math.min(from + batch, first + samples);
-      long start = System.nanoTime();
-      LoadCommand.load(client, cohort.samples(from, to), false);
-      System.err.printf(
-          "Samples %d to %d took %.1f s.%n",
-          from, to - 1, Duration.ofNanos(System.nanoTime() - start).toMillis() / 1e3);
+  /** Notes when a batch's uploads were last done. */
+  private static final class Timer implements Progress {
+    final Stopwatch whole = Stopwatch.createStarted();
+    double uploadSeconds;
+
+    double seconds() {
+      return whole.elapsed().toMillis() / 1e3;
+    }
+
+    @Override
+    public void committing() {
+      uploadSeconds = seconds();
+    }
+
+    @Override
+    public void remark(String text) {
+      System.err.println(Terminal.printable(text));
     }
   }
 
-  private static Change joined(List<Path> receipts) throws IOException {
-    List<Change.Sample> shares = new ArrayList<>();
-    for (Path receipt : receipts) {
-      byte[] json = Files.readAllBytes(receipt);
+  private static void load(Client client, List<SampleInput> batch) {
+    var timer = new Timer();
+    Outcome outcome = loadPatiently(client, batch, timer);
+    System.err.printf(
+        "%s to %s %s %.1f s, %.1f s of it to upload.%n",
+        batch.getFirst().name(),
+        batch.getLast().name(),
+        outcome.changed() ? "took" : "were loaded before, and took",
+        timer.seconds(),
+        timer.uploadSeconds);
+    System.out.println("version " + outcome.version());
+  }
+
+  /** A batch is safe to repeat, and nobody watches a sender that runs for an hour. */
+  private static Outcome loadPatiently(Client client, List<SampleInput> batch, Timer timer) {
+    for (int tried = 1; ; tried++) {
       try {
-        shares.addAll(Json.readReply(json, Change.class).samples());
-      } catch (IOException garbled) {
-        throw new SeqshardException(
-            ErrorCode.BAD_INPUT, receipt + " is not a receipt of \"synth --stage\".", garbled);
+        return Loader.load(client, batch, false, timer);
+      } catch (SeqshardException e) {
+        if (e.code().httpStatus() < 500 || tried == MOST_TRIES) {
+          throw e;
+        }
+        timer.remark("Trying the batch again. " + e.getMessage());
       }
     }
-    return new Change(shares, false, null);
   }
 }

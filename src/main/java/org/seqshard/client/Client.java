@@ -1,9 +1,12 @@
 package org.seqshard.client;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -20,6 +23,8 @@ public final class Client implements AutoCloseable {
   /** How long a change is tried again after its first failure: enough for an election and more. */
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  private static final int WIDEST = 64;
+
   /** The node may be the one that is cut off or busy. */
   private static final Set<ErrorCode> ANOTHER_NODE_MAY_DO =
       Set.of(
@@ -33,6 +38,7 @@ public final class Client implements AutoCloseable {
   private final Transport transport;
   private final AtomicInteger turn;
   private final Duration patience;
+  private final HashFunction preference;
 
   public Client(List<URI> nodes, String token) {
     this(nodes, token, null);
@@ -45,6 +51,7 @@ public final class Client implements AutoCloseable {
 
   Client(List<URI> nodes, String token, @Nullable Path authority, Duration patience) {
     this.patience = patience;
+    this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
     this.nodes = List.copyOf(nodes);
     boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
     this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody());
@@ -56,18 +63,23 @@ public final class Client implements AutoCloseable {
     this.nodes = List.copyOf(nodes);
     this.credentials = parent.credentials;
     this.transport = parent.transport;
-    this.turn = parent.turn;
+    this.turn = new AtomicInteger();
     this.patience = parent.patience;
+    this.preference = parent.preference;
   }
 
   /**
-   * A client of every node that is up, which shares this one's connections and needs no closing. If
-   * the cluster knows none of this client's URLs, as behind a tunnel, the nodes stay the same.
+   * A client of up to 64 nodes that are up, which shares this one's connections and needs no
+   * closing. Each time they are the same, and the same is called first, so that batch after batch
+   * finds their connections open and their code compiled. If the cluster knows none of this
+   * client's URLs, as behind a tunnel, the nodes stay the same.
    */
   public Client widened() {
     List<URI> up = List.of(settle(Call.get("/v1/nodes"), URI[].class));
+    Comparator<URI> order =
+        Comparator.comparingInt(node -> preference.hashUnencodedChars(node.toString()).asInt());
     return nodes.stream().map(Client::canonical).anyMatch(up::contains)
-        ? new Client(up, this)
+        ? new Client(up.stream().sorted(order).limit(WIDEST).toList(), this)
         : this;
   }
 

@@ -24,6 +24,9 @@ public final class Loader {
   /** A round fails only if a node loses its uploads during it. */
   private static final int ROUNDS = 10;
 
+  /** Enough to fill a link when each node takes its uploads slowly, beside queries. */
+  private static final int FEWEST_STREAMS = 16;
+
   private final Client client;
   private final Progress progress;
   private final Uploader uploader;
@@ -89,14 +92,6 @@ public final class Loader {
     }
   }
 
-  /**
-   * Uploads one sender's share of a batch to the client's own nodes, which may be on its machine,
-   * and returns the change that would commit it.
-   */
-  public static Change stage(Client client, List<SampleInput> samples) {
-    return new Change(new Loader(client, Progress.SILENT).uploadAll(rows(samples)), false, null);
-  }
-
   /** The bytes that a load of these samples sends. */
   public static long bytes(List<SampleInput> samples) {
     return samples.stream().mapToLong(s -> s.fasta().bytes() + bytes(s.tracks())).sum();
@@ -110,7 +105,7 @@ public final class Loader {
     List<Row> missing = samples;
     for (int round = 1; ; round++) {
       try {
-        var _ = uploadAll(missing);
+        uploadAll(missing);
         progress.committing();
         return client.commit(
             new Change(samples.stream().map(s -> uploaded.get(s.name())).toList(), replace, null));
@@ -129,13 +124,9 @@ public final class Loader {
     }
   }
 
-  private List<Change.Sample> uploadAll(List<Row> samples) {
-    int threads =
-        Math.clamp(
-            2L * client.nodes().size(),
-            Math.min(Runtime.getRuntime().availableProcessors(), 256),
-            256);
-    return InParallel.map(samples, threads, this::upload);
+  private void uploadAll(List<Row> samples) {
+    int threads = Math.max(FEWEST_STREAMS, Runtime.getRuntime().availableProcessors());
+    var _ = InParallel.map(samples, Math.min(threads, 4 * client.nodes().size()), this::upload);
   }
 
   private Change.Sample upload(Row sample) {

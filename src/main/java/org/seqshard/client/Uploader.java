@@ -1,6 +1,7 @@
 package org.seqshard.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -87,7 +89,8 @@ public final class Uploader {
   }
 
   public GenomeReceipt genome(URI node, InputFile fasta) {
-    return send(node, Call.post("/v1/uploads/genome"), fasta, GenomeReceipt.class);
+    Call call = Call.post("/v1/uploads/packed-genome");
+    return send(node, call, fasta, in -> new PackingStream(in, fasta.name()), GenomeReceipt.class);
   }
 
   public TrackReceipt track(URI node, String sample, TrackInput track, TrackTarget target) {
@@ -100,16 +103,26 @@ public final class Uploader {
         };
     TrackReceipt receipt =
         send(
-            node, call.with("options", track.options().encode()), track.file(), TrackReceipt.class);
+            node,
+            call.with("options", track.options().encode()),
+            track.file(),
+            in -> in,
+            TrackReceipt.class);
     Remarks.on(sample, track.file(), receipt.regions(), receipt.skipped())
         .forEach(progress::remark);
     return receipt;
   }
 
-  private <T> T send(URI node, Call call, InputFile file, Class<T> receipt) {
+  private <T> T send(
+      URI node,
+      Call call,
+      InputFile file,
+      IOFunction<InputStream, InputStream> encoding,
+      Class<T> receipt) {
     try (var in = new Watched(file)) {
-      var upload = new Call(call.method(), call.target(), BodyPublishers.ofInputStream(() -> in));
-      try {
+      try (InputStream body = encoding.apply(in)) {
+        var upload =
+            new Call(call.method(), call.target(), BodyPublishers.ofInputStream(() -> body));
         return client.send(node, upload.with("file", file.name())).json(receipt);
       } catch (SeqshardException e) {
         progress.sent(-in.bytes);

@@ -2,7 +2,6 @@ package org.seqshard.formats;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -13,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * on a contig's length.
  */
 public final class FastaReader {
-  private static final int MOST_CONTIGS = 1_000_000;
-  private static final int LONGEST_NAME_CHARS = 1_000;
-  private static final long MOST_HEADER_CHARS = 128 << 20;
   private static final boolean[] IS_LETTER = new boolean[256];
 
   static {
@@ -25,8 +21,7 @@ public final class FastaReader {
   private final Lines lines;
   private final FastaSink sink;
   private final Map<String, Long> lengths = new LinkedHashMap<>();
-  private final Map<String, Long> headerLines = new HashMap<>();
-  private long headerChars;
+  private final ContigNames names = new ContigNames();
 
   private FastaReader(InputStream raw, FastaSink sink) {
     this.lines = new Lines(raw);
@@ -54,7 +49,7 @@ public final class FastaReader {
     long bases = 0;
     for (String line = firstHeader(); line != null; line = lines.next()) {
       String header = Lines.requireUtf8(line).substring(1);
-      String name = newName(header);
+      String name = names.add(header, lines.number());
       sink.contig(name, header, lines.number());
       long length = readLetters();
       sink.endContig();
@@ -86,27 +81,6 @@ public final class FastaReader {
 
   private static Refusal notFasta() {
     return new Refusal("this is not FASTA, which starts with a header line such as \">chr1\".");
-  }
-
-  private String newName(String header) {
-    String name = header.strip().split("\\s", 2)[0];
-    if (name.isEmpty()) {
-      throw new Refusal("the header has no name after \">\".");
-    }
-    if (name.length() > LONGEST_NAME_CHARS) {
-      throw new Refusal("the contig's name is longer than the limit of 1,000 characters.");
-    }
-    Long earlier = headerLines.put(name, lines.number());
-    if (earlier != null) {
-      throw new Refusal(
-          "contig %s repeats the name on line %d. Names must differ within a sample."
-              .formatted(Refusal.quote(name), earlier));
-    }
-    headerChars += header.length();
-    if (headerLines.size() > MOST_CONTIGS || headerChars > MOST_HEADER_CHARS) {
-      throw new Refusal("a file is limited to 1,000,000 contigs and 128 MiB of header lines.");
-    }
-    return name;
   }
 
   /** Passes on the letters up to the next header, closing the gaps between lines in the buffer. */

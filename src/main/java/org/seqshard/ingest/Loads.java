@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.formats.RegionOptions;
+import org.seqshard.index.bins.GenomeStager.Form;
 import org.seqshard.net.Peers;
 import org.seqshard.replica.FileCopy;
 import org.seqshard.store.FileStore;
@@ -99,7 +100,12 @@ public final class Loads implements AutoCloseable {
 
   /** Reads a FASTA file, plain or gzipped, and leaves the stream open. */
   public GenomeReceipt uploadGenome(InputStream raw, String fileName) {
-    return staging.genome(raw, fileName);
+    return staging.genome(Form.TEXT, raw, fileName);
+  }
+
+  /** Reads what {@link org.seqshard.index.bins.PackedFasta} wrote. */
+  public GenomeReceipt uploadPackedGenome(InputStream raw, String fileName) {
+    return staging.genome(Form.PACKED, raw, fileName);
   }
 
   public TrackReceipt uploadTrack(

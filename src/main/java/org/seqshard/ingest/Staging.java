@@ -55,11 +55,11 @@ final class Staging implements AutoCloseable {
     this.scratch = scratch;
   }
 
-  GenomeReceipt genome(InputStream raw, String fileName) {
+  GenomeReceipt genome(GenomeStager.Form form, InputStream raw, String fileName) {
     int radius = catalog.current().settings().getBinRadius();
     return admit(
         workspace -> {
-          var staged = GenomeStager.stage(raw, fileName, radius, workspace.store());
+          var staged = GenomeStager.stage(form, raw, fileName, radius, workspace.store());
           var upload =
               Upload.newBuilder()
                   .setFile(staged.file())

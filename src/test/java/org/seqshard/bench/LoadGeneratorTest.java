@@ -9,30 +9,24 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.client.Client;
 import org.seqshard.client.Loader;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.Change;
 import org.seqshard.server.TestCluster;
 import org.seqshard.synth.Cohort;
 import org.seqshard.synth.CohortSpec;
 
 class LoadGeneratorTest {
   @Test
-  void batchFromTwoSendersAnswersTheTrafficRightly(@TempDir Path folder) throws IOException {
+  void loadedCohortAnswersTheTrafficRightly(@TempDir Path folder) throws IOException {
     var cohort = new Cohort(new CohortSpec(1, 60_000, 2, true, false));
     var schedule =
         new Schedule(40, Duration.ZERO, Duration.ofSeconds(1), 4, Duration.ofSeconds(5), 4, 1);
     try (var cluster = new TestCluster(folder, 1)) {
       Client client = cluster.client();
-      List<Change.Sample> shares =
-          Stream.of(cohort.samples(0, 2), cohort.samples(2, 4))
-              .flatMap(share -> Loader.stage(client, share).samples().stream())
-              .toList();
-      assertEquals(1, client.commit(new Change(shares, false, null)).version());
+      assertEquals(1, Loader.load(client, cohort.samples(0, 4)).version());
       var traffic = new Traffic(cohort, 4, 0);
       // A first query compiles its plan, which must not eat the time that a census is allowed.
       var _ = cluster.query(traffic.census(0).sql());

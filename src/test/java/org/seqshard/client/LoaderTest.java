@@ -1,12 +1,12 @@
 package org.seqshard.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -30,6 +30,7 @@ import org.seqshard.formats.InputFile;
 import org.seqshard.formats.SampleInput;
 import org.seqshard.ingest.GenomeReceipt;
 import org.seqshard.ingest.Outcome;
+import org.seqshard.wire.PackedPiece;
 
 /** The loader against two stand-in nodes that fail as each test tells them to. */
 class LoaderTest {
@@ -69,17 +70,21 @@ class LoaderTest {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    byte[] body = exchange.getRequestBody().readAllBytes();
     switch (exchange.getRequestURI().getPath()) {
-      case "/v1/uploads/genome" -> {
-        uploads.add(new Upload(exchange.getLocalAddress().getPort(), body));
-        replyUnless(uploadFaults.poll(), exchange, new GenomeReceipt(body, 1, 1));
+      case "/v1/uploads/packed-genome" -> {
+        String name =
+            PackedPiece.parseDelimitedFrom(new ByteArrayInputStream(body))
+                .getContigs(0)
+                .getHeader();
+        uploads.add(new Upload(exchange.getLocalAddress().getPort(), name));
+        replyUnless(uploadFaults.poll(), exchange, new GenomeReceipt(name, 1, 1));
       }
       case "/v1/versions" ->
           reply(exchange, 200, Map.of("versions", List.of(Map.of("version", 6))));
       case "/v1/changes" -> replyUnless(commitFaults.poll(), exchange, new Outcome(7, true));
       case "/v1/uploads/discard" -> {
-        discarded.addAll(List.of(Json.readReply(body.getBytes(UTF_8), String[].class)));
+        discarded.addAll(List.of(Json.readReply(body, String[].class)));
         reply(exchange, 200, Map.of());
       }
       default -> reply(exchange, 200, urls());
@@ -119,7 +124,10 @@ class LoaderTest {
 
   private Outcome load(Duration patience, String... texts) {
     return load(
-        patience, Stream.of(texts).map(text -> sample(InputFile.ofText(text, text))).toList());
+        patience,
+        Stream.of(texts)
+            .map(text -> sample(InputFile.ofText(text, ">" + text + "\nACGT")))
+            .toList());
   }
 
   private Outcome load(String... texts) {

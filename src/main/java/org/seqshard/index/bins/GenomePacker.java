@@ -2,38 +2,34 @@ package org.seqshard.index.bins;
 
 import static org.seqshard.index.bins.Spelling.LOWER_CASE;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
+import java.util.function.Consumer;
+import org.seqshard.formats.FastaReader;
 import org.seqshard.formats.FastaSink;
-import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
-import org.seqshard.spill.Spill;
+import org.seqshard.wire.PackedPiece;
 
-/** Packs a FASTA file into scratch space as it is read, eight letters at a time. */
-final class GenomePacker implements FastaSink, AutoCloseable {
+/** Packs a FASTA file into pieces as it is read, eight letters at a time. */
+final class GenomePacker implements FastaSink {
   private static final VarHandle EIGHT_LETTERS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
   private static final long CODE_BITS = 3 * EACH_BYTE;
+  private static final int PIECE_BYTES = 1 << 17;
 
-  private final String fileName;
-  private final long maxBases;
-  private final LongSpill words;
-  private final LongSpill gaps;
-  private final Spill changes;
-  private final Spelling.Writer spelling;
-  private final ContigRoom room = ContigRoom.of(0);
-  private final List<Contig> contigs = new ArrayList<>();
+  private final Consumer<PackedPiece> pieces;
+  private final ByteBuffer words = ByteBuffer.allocate(PIECE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final PackedPiece.Builder piece = PackedPiece.newBuilder();
 
-  private String name = "";
   private String header = "";
-  private long headerChars;
+  private long listedBytes;
+  private long lastChange;
   private long contigStart;
   private long length;
   private long word;
@@ -43,32 +39,26 @@ final class GenomePacker implements FastaSink, AutoCloseable {
   /** T or U, whichever came last. */
   private int fourthBase = Spelling.FIRST_STYLE;
 
-  GenomePacker(String fileName, long maxBases, Path scratch) {
-    this.fileName = fileName;
-    this.maxBases = maxBases;
-    this.words = new LongSpill(scratch);
-    this.gaps = new LongSpill(scratch);
-    this.changes = new Spill(scratch);
-    this.spelling = new Spelling.Writer(changes);
+  private GenomePacker(Consumer<PackedPiece> pieces) {
+    this.pieces = pieces;
+  }
+
+  /** Reads a FASTA file, plain or gzipped. A refusal can come after any piece but the last. */
+  static void pack(InputStream raw, String fileName, Consumer<PackedPiece> pieces)
+      throws IOException {
+    var packer = new GenomePacker(pieces);
+    FastaReader.read(raw, fileName, packer);
+    packer.finish();
   }
 
   @Override
   public void contig(String name, String header, long line) {
-    this.name = name;
     this.header = header;
     this.contigStart = length;
-    headerChars += header.length();
-    room.growTo(contigs.size(), headerChars);
   }
 
   @Override
   public void letters(byte[] letters, int from, int to) {
-    if (length + (to - from) > maxBases) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          "%s: more than %d bases, the limit for one sample at this cluster's bin radius."
-              .formatted(fileName, maxBases));
-    }
     for (int at = from; at < to; at++) {
       at = packWhileStyleHolds(letters, at, to);
       if (at < to) {
@@ -112,12 +102,11 @@ final class GenomePacker implements FastaSink, AutoCloseable {
     int wanted = gap ? letter : fourthBase | (letter & LOWER_CASE);
     if (wanted != style) {
       style = wanted;
-      spelling.change(length, style);
+      piece.addChanges((length - lastChange) << Byte.SIZE | style);
+      lastChange = length;
+      listed(Long.BYTES);
     }
-    if (gap != inGap) {
-      inGap = gap;
-      gaps.add(length);
-    }
+    inGap = gap;
     append(gap ? 0 : (letter >>> 1 ^ letter >>> 2) & 3, 1);
   }
 
@@ -126,7 +115,9 @@ final class GenomePacker implements FastaSink, AutoCloseable {
     if (count < free) {
       word = word << (2 * count) | bases;
     } else {
-      words.add(word << (2 * free) | bases >>> (2 * (count - free)));
+      if (!words.putLong(word << (2 * free) | bases >>> (2 * (count - free))).hasRemaining()) {
+        flush();
+      }
       // Those just written will have been shifted out by the time this word is full.
       word = bases;
     }
@@ -135,25 +126,28 @@ final class GenomePacker implements FastaSink, AutoCloseable {
 
   @Override
   public void endContig() {
-    contigs.add(new Contig(name, header, contigStart, length));
+    piece.addContigsBuilder().setHeader(header).setLength(length - contigStart);
+    listed(Long.BYTES + header.length());
   }
 
-  /** The genome, which is readable until this packer is closed. */
-  PackedGenome finish() {
-    int filled = (int) (length % Bases.WINDOW);
-    words.add(filled == 0 ? 0 : word << (2 * (Bases.WINDOW - filled)));
-    words.add(0);
-    if (inGap) {
-      gaps.add(length);
+  private void listed(int bytes) {
+    listedBytes += bytes;
+    if (listedBytes > PIECE_BYTES) {
+      flush();
     }
-    return new PackedGenome(contigs, words.read(), gaps.read(), changes.read());
   }
 
-  @Override
-  public void close() {
-    room.close();
-    words.close();
-    gaps.close();
-    changes.close();
+  private void finish() {
+    int filled = (int) (length % Bases.WINDOW);
+    words.putLong(filled == 0 ? 0 : word << (2 * (Bases.WINDOW - filled)));
+    piece.setLast(true);
+    flush();
+  }
+
+  private void flush() {
+    pieces.accept(piece.setWords(ByteString.copyFrom(words.flip())).build());
+    piece.clear();
+    words.clear();
+    listedBytes = 0;
   }
 }

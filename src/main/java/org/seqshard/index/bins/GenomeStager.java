@@ -8,7 +8,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
-import org.seqshard.formats.FastaReader;
+import java.util.function.Consumer;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
@@ -18,6 +18,7 @@ import org.seqshard.store.FileOutput;
 import org.seqshard.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.PackedPiece;
 
 /**
  * Turns a FASTA file into a STAGED_GENOME file, in which the bins of any bin range are one run of
@@ -39,12 +40,25 @@ public final class GenomeStager {
 
   private GenomeStager() {}
 
-  public static Staged stage(InputStream raw, String fileName, int radius, FileStore store)
+  /** Reads one form of a genome into pieces. */
+  public interface Form {
+    Form TEXT = GenomePacker::pack;
+    Form PACKED = PackedFasta::read;
+
+    void read(InputStream raw, String fileName, Consumer<PackedPiece> pieces) throws IOException;
+  }
+
+  public static Staged stage(InputStream fasta, String fileName, int radius, FileStore store)
       throws IOException {
-    try (var packer = new GenomePacker(fileName, MOST_RADII * radius, store.folder());
+    return stage(Form.TEXT, fasta, fileName, radius, store);
+  }
+
+  public static Staged stage(
+      Form form, InputStream raw, String fileName, int radius, FileStore store) throws IOException {
+    try (var pieces = new GenomePieces(fileName, MOST_RADII * radius, store.folder());
         var table = new Spill(store.folder())) {
-      FastaReader.read(raw, fileName, packer);
-      PackedGenome genome = packer.finish();
+      form.read(raw, fileName, pieces::add);
+      PackedGenome genome = pieces.finish();
       BinCutter.cut(genome, radius, table);
       FileRef file = write(genome, table.read(), store);
       return new Staged(file, genome.contigs().size(), genome.length(), genome.digest());

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.seqshard.common.Foreground;
 import org.seqshard.formats.RegionOptions;
 import org.seqshard.ingest.Change;
 import org.seqshard.ingest.Loads;
@@ -22,6 +24,7 @@ public record IngestRoutes(Loads loads) {
   public List<Route> routes() {
     return List.of(
         Route.post("/v1/uploads/genome", Access.ADMIN, this::uploadGenome),
+        Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
         Route.post("/v1/changes", Access.ADMIN, this::commit),
@@ -30,6 +33,10 @@ public record IngestRoutes(Loads loads) {
 
   private void uploadGenome(Exchange exchange) throws IOException {
     exchange.sendJson(loads.uploadGenome(upload(exchange), fileName(exchange)));
+  }
+
+  private void uploadPackedGenome(Exchange exchange) throws IOException {
+    exchange.sendJson(loads.uploadPackedGenome(upload(exchange), fileName(exchange)));
   }
 
   private void uploadTrack(Exchange exchange) throws IOException {
@@ -43,7 +50,12 @@ public record IngestRoutes(Loads loads) {
   }
 
   private static InputStream upload(Exchange exchange) {
-    return exchange.bodyStream(LARGEST_UPLOAD_BYTES);
+    return new ProxyInputStream(exchange.bodyStream(LARGEST_UPLOAD_BYTES)) {
+      @Override
+      protected void afterRead(int bytes) {
+        Foreground.giveWay(bytes);
+      }
+    };
   }
 
   private static String fileName(Exchange exchange) {

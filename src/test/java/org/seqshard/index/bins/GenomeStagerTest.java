@@ -1,10 +1,12 @@
 package org.seqshard.index.bins;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -185,6 +187,56 @@ class GenomeStagerTest {
             .toList(),
         List.copyOf(kept.keySet()));
     kept.forEach((id, directory) -> assertEquals(1L + id, directory.read().byteSize()));
+  }
+
+  @Test
+  void packedUploadIsStagedAsItsTextIs() throws IOException {
+    // Long enough to fill pieces with words, with changes of case and with contigs.
+    List<String> contigs = new ArrayList<>(List.of("ACGT".repeat(200_000), "aCn".repeat(20_000)));
+    contigs.addAll(Collections.nCopies(12_000, "G"));
+    IntStream.range(0, 6).forEach(_ -> contigs.add(messyText()));
+    String fasta = fasta(contigs, 70);
+
+    assertEquals(stage(fasta, RADIUS), stagePacked(packed(fasta)));
+  }
+
+  @Test
+  void damagedPackedUploadIsRefusedOrIsWhatSomeTextGives() throws IOException {
+    byte[] whole = packed(">a x\nNNACGTacgtRRu\n>b\n" + "GATTACA".repeat(6) + "nn");
+    for (int bit = 0; bit < whole.length * Byte.SIZE; bit++) {
+      byte[] damaged = whole.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      StagedGenome staged;
+      try {
+        staged = open(stagePacked(damaged));
+      } catch (SeqshardException e) {
+        assertEquals(ErrorCode.BAD_INPUT, e.code());
+        continue;
+      }
+      List<BinText> texts = read(staged.slice(0, Candidate.KEYS));
+      texts.sort(Comparator.comparingInt(text -> text.bin().ordinal()));
+      var exported = new ByteArrayOutputStream();
+      FastaExport.write(Directory.read(staged.directory()), texts.iterator(), exported);
+      assertArrayEquals(
+          open(stage(exported.toString(UTF_8), RADIUS)).slice(0, Candidate.KEYS).toArray(JAVA_BYTE),
+          staged.slice(0, Candidate.KEYS).toArray(JAVA_BYTE),
+          "bit " + bit);
+    }
+    for (int length = 0; length < whole.length; length++) {
+      byte[] start = Arrays.copyOf(whole, length);
+      assertThrows(SeqshardException.class, () -> stagePacked(start));
+    }
+  }
+
+  private static byte[] packed(String fasta) throws IOException {
+    var out = new ByteArrayOutputStream();
+    PackedFasta.write(new ByteArrayInputStream(fasta.getBytes(UTF_8)), "test.fa", out);
+    return out.toByteArray();
+  }
+
+  private GenomeStager.Staged stagePacked(byte[] packed) throws IOException {
+    return GenomeStager.stage(
+        GenomeStager.Form.PACKED, new ByteArrayInputStream(packed), "test.fa", RADIUS, store);
   }
 
   private GenomeStager.Staged stage(String fasta, int radius) throws IOException {

@@ -1,0 +1,78 @@
+package org.seqshard.index.bins;
+
+import static org.seqshard.store.FileFormat.BYTE;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.function.Consumer;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.ContigNames;
+import org.seqshard.spill.ByteWriter;
+import org.seqshard.wire.PackedPiece;
+
+/** A FASTA file as a stream of {@link PackedPiece}s: a quarter of the bytes, and nothing lost. */
+public final class PackedFasta {
+  /** Room for the longest header line. */
+  private static final int LARGEST_PIECE_BYTES = 17 << 20;
+
+  private PackedFasta() {}
+
+  /** Takes plain or gzipped text, and leaves both streams open. */
+  public static void write(InputStream fasta, String fileName, OutputStream out)
+      throws IOException {
+    GenomePacker.pack(
+        fasta,
+        fileName,
+        piece -> {
+          try {
+            byte[] bytes = piece.toByteArray();
+            out.write(new ByteWriter().number(bytes.length).segment().toArray(BYTE));
+            out.write(bytes);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  static void read(InputStream in, String fileName, Consumer<PackedPiece> pieces)
+      throws IOException {
+    var names = new ContigNames();
+    PackedPiece piece;
+    do {
+      piece = next(in, fileName);
+      piece.getContigsList().forEach(contig -> names.require(contig.getHeader(), fileName));
+      pieces.accept(piece);
+    } while (!piece.getLast());
+    if (in.read() >= 0) {
+      throw malformed(fileName);
+    }
+  }
+
+  private static PackedPiece next(InputStream in, String fileName) throws IOException {
+    try {
+      int first = in.read();
+      int size = first < 0 ? -1 : CodedInputStream.readRawVarint32(first, in);
+      if (size < 0 || size > LARGEST_PIECE_BYTES) {
+        throw malformed(fileName);
+      }
+      byte[] bytes = new byte[size];
+      if (in.readNBytes(bytes, 0, size) < size) {
+        throw malformed(fileName);
+      }
+      return PackedPiece.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException _) {
+      throw malformed(fileName);
+    }
+  }
+
+  static SeqshardException malformed(String fileName) {
+    return new SeqshardException(
+        ErrorCode.BAD_INPUT,
+        fileName + ": this is not a whole packed genome. Send FASTA text to /v1/uploads/genome.");
+  }
+}
