@@ -2,6 +2,7 @@ package org.seqshard.match;
 
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Prefetch;
+import org.seqshard.index.text.Roster;
 
 /**
  * Finds the carriers of short hits in blocks. A look-up is a chain of reads that each miss the
@@ -15,7 +16,7 @@ final class CarrierLookups {
   private final DictionaryHit[] hits = new DictionaryHit[BATCH];
   private final BlockVisit[] visits = new BlockVisit[BATCH];
   private final int[] events = new int[BATCH];
-  private final long[] carriers = new long[Block.MAX_LANES / Long.SIZE];
+  private final long[] carriers = Roster.noLanes(Block.MAX_LANES);
   private int size;
 
   CarrierLookups(HitOutput output, Prefetch prefetch) {
@@ -64,7 +65,7 @@ final class CarrierLookups {
       events[i] = visit.core.event(hits[i].offset);
       if (events[i] >= 0) {
         visit.core.fetchCarriers(events[i], prefetch);
-        visit.fetchSamples(prefetch);
+        visit.fetchRoster(prefetch);
         if (needsPositions(i)) {
           visit.fetchHeaders(prefetch);
           positions = true;

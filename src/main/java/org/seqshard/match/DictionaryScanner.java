@@ -7,7 +7,6 @@ import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
-import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.TextIndex;
@@ -33,12 +32,16 @@ final class DictionaryScanner {
     this.expander = expander;
   }
 
-  void scan(BinRange range, Verdicts verdicts, Cancellation cancellation) {
-    TextIndex text = range.text();
+  void scan(TextIndex text, Verdicts verdicts, Cancellation cancellation) {
     for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
-      Dictionary dictionary = text.family(key).dictionary();
       Marks[] marks = verdicts.marks(key);
-      for (int start = 0; start < dictionary.length(); start += Marks.WORD_BASES) {
+      int possibleEnd = verdicts.possibleEnd(marks);
+      if (possibleEnd == 0) {
+        continue;
+      }
+      Dictionary dictionary = text.family(key).dictionary();
+      int end = Math.min(possibleEnd, dictionary.length());
+      for (int start = 0; start < end; start += Marks.WORD_BASES) {
         cancellation.check();
         addStrips(key, dictionary, start, verdicts.possibleCells(marks, start));
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
@@ -15,6 +16,7 @@ import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.Prefetch;
+import org.seqshard.index.text.TextIndex;
 
 /**
  * Checks candidates against marks and dictionaries, and passes on the hits. It works in waves, each
@@ -22,6 +24,9 @@ import org.seqshard.index.text.Prefetch;
  */
 final class Expander {
   private static final int WAVE_CANDIDATES = 256;
+
+  /** A wave goes on to the end of a family, which would else be opened twice, but not past this. */
+  private static final int MAX_WAVE_CANDIDATES = 4096;
 
   /** A family's candidates, from one index up to another, and what is open of it so far. */
   private record Marked(int key, int from, int to, Marks[] marks) {}
@@ -33,7 +38,7 @@ final class Expander {
   private final List<Pattern> patterns;
   private final @Nullable Matcher[] matchers;
   private final Verdicts verdicts;
-  private final SampleSet samples;
+  private final long[] samples;
   private final HitOutput output;
   private final Cancellation cancellation;
   private final Prefetch prefetch = new Prefetch();
@@ -44,7 +49,7 @@ final class Expander {
 
   private final List<DictionaryHit> shortHits = new ArrayList<>();
   private final List<DictionaryHit> longProbeHits = new ArrayList<>();
-  private @Nullable BinRange range;
+  private @Nullable TextIndex text;
 
   Expander(List<Pattern> patterns, Verdicts verdicts, HitOutput output, Cancellation cancellation) {
     this.patterns = patterns;
@@ -56,17 +61,20 @@ final class Expander {
     this.lookups = new CarrierLookups(output, prefetch);
   }
 
-  void enter(BinRange range) {
-    this.range = range;
-    verdicts.enter(range.marks());
+  void enter(BinRange range, TextIndex text) {
+    this.text = text;
+    verdicts.enter(range);
     output.enter(range);
   }
 
   /** Takes ascending candidates of the range. */
   void expand(long[] candidates, int from, int to) {
-    for (int wave = from; wave < to; wave += WAVE_CANDIDATES) {
+    for (int wave = from, end; wave < to; wave = end) {
       cancellation.check();
-      List<Marked> marked = mark(candidates, wave, Math.min(to, wave + WAVE_CANDIDATES));
+      end = waveEnd(candidates, wave, to);
+      List<Marked> marked = mark(candidates, wave, end);
+      prefetch.run();
+      fetchTouched(candidates, marked);
       prefetch.run();
       List<Located> located = locate(candidates, marked);
       prefetch.run();
@@ -79,20 +87,41 @@ final class Expander {
     lookups.flush();
   }
 
+  private static int waveEnd(long[] candidates, int from, int to) {
+    int end = Math.min(to, from + WAVE_CANDIDATES);
+    int limit = Math.min(to, from + MAX_WAVE_CANDIDATES);
+    while (end < limit && Candidate.key(candidates[end]) == Candidate.key(candidates[end - 1])) {
+      end++;
+    }
+    return end;
+  }
+
   private List<Marked> mark(long[] candidates, int from, int to) {
     List<Marked> families = new ArrayList<>();
     for (int i = from; i < to; ) {
       int first = i;
       int key = Candidate.key(candidates[i]);
+      while (i < to && Candidate.key(candidates[i]) == key) {
+        i++;
+      }
       Marks[] marks = verdicts.marks(key);
-      for (; i < to && Candidate.key(candidates[i]) == key; i++) {
-        for (Marks ofTrack : marks) {
-          ofTrack.fetch(Candidate.offset(candidates[i]), prefetch);
-        }
+      for (Marks ofTrack : marks) {
+        ofTrack.fetchHeaders(prefetch);
       }
       families.add(new Marked(key, first, i, marks));
     }
     return families;
+  }
+
+  private void fetchTouched(long[] candidates, List<Marked> families) {
+    for (Marked family : families) {
+      for (Marks ofTrack : family.marks()) {
+        int end = ofTrack.touchedEnd();
+        for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
+          ofTrack.fetchTouched(Candidate.offset(candidates[i]), prefetch);
+        }
+      }
+    }
   }
 
   private List<Located> locate(long[] candidates, List<Marked> families) {
@@ -100,22 +129,23 @@ final class Expander {
     kept.elementsCount = 0;
     for (Marked family : families) {
       int first = kept.size();
-      for (int i = family.from(); i < family.to(); i++) {
+      int end = verdicts.possibleEnd(family.marks());
+      for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
         int offset = Candidate.offset(candidates[i]);
         long cells = verdicts.possibleCells(family.marks(), offset);
         boolean repeated = i > 0 && candidates[i] == candidates[i - 1];
         if ((cells >>> (offset / Marks.CELL_BASES) & 1) != 0 && !repeated) {
           kept.add(candidates[i]);
+          for (Marks ofTrack : family.marks()) {
+            ofTrack.fetchShallow(offset, prefetch);
+          }
         }
       }
       if (kept.size() > first) {
-        FamilyText text = requireNonNull(range).text().family(family.key());
-        text.fetchHeaders(prefetch);
-        for (Marks ofTrack : family.marks()) {
-          ofTrack.fetchOutliers(prefetch);
-        }
+        FamilyText parts = requireNonNull(text).family(family.key());
+        parts.fetchHeaders(prefetch);
         located.add(
-            new Located(new Marked(family.key(), first, kept.size(), family.marks()), text));
+            new Located(new Marked(family.key(), first, kept.size(), family.marks()), parts));
       }
     }
     return located;
@@ -145,7 +175,7 @@ final class Expander {
     if (shortHits.isEmpty() && longProbeHits.isEmpty()) {
       return;
     }
-    SampleSet outliers = SampleSet.outliers(family.candidates().marks());
+    long[] outliers = outliers(family.candidates().marks());
     for (Block block : family.text().blocks()) {
       var visit = new BlockVisit(family.candidates().key(), block, samples, outliers);
       for (DictionaryHit hit : shortHits) {
@@ -156,6 +186,15 @@ final class Expander {
         new LongMatches(family.dictionary(), visit, verdicts, output).finish(longProbeHits);
       }
     }
+  }
+
+  /** The samples that are outliers in any of a family's marks. */
+  private static long[] outliers(Marks[] marks) {
+    var ids = new BitSet(0);
+    for (Marks ofTrack : marks) {
+      ids.or(BitSet.valueOf(ofTrack.outliers()));
+    }
+    return ids.toLongArray();
   }
 
   private void verify(Opened family, long candidate) {

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
-import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.regions.Partners;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.regions.RegionLookups;
+import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Lanes;
-import org.seqshard.index.text.SpanTable;
+import org.seqshard.index.text.Roster;
 import org.seqshard.rows.Row;
 import org.seqshard.rows.RowCollector;
 import org.seqshard.rows.RowFilter;
@@ -33,11 +33,15 @@ final class HitOutput {
 
   private final Scan scan;
   private final @Nullable SampleCounts counts;
+  private final @Nullable HitListing listing;
   private final Consumer<RowBatch> sink;
   private final HitRow row = new HitRow();
+  private final long[] outliers = Roster.noLanes(Block.MAX_LANES);
+  private final long[] facing = Roster.noLanes(Block.MAX_LANES);
   private @Nullable RegionIndex regions;
 
-  // Most counts need neither, and making them would take longer than a single-copy census.
+  // Most counts need none of these, and making them would take longer than a single-copy census.
+  private @Nullable Carriers carriers;
   private @Nullable RowCollector rows;
   private @Nullable RegionTests tests;
 
@@ -47,6 +51,7 @@ final class HitOutput {
     this.scan = scan;
     this.sink = sink;
     this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, sink) : null;
+    this.listing = HitListing.canServe(scan) ? new HitListing(scan, sink) : null;
   }
 
   void enter(BinRange range) {
@@ -70,11 +75,11 @@ final class HitOutput {
     return rows;
   }
 
-  /** Whether a bin owns the match at a position, and has real bases for all of it. */
-  static boolean reports(Lanes lanes, int lane, int position, Pattern pattern) {
-    long start = lanes.chromStart(lane, position + pattern.motifOffset(), pattern.motifLength());
-    return lanes.owns(lane, start)
-        && lanes.hasBases(lane, position, position + pattern.sets().length);
+  private Carriers carriers() {
+    if (carriers == null) {
+      carriers = new Carriers();
+    }
+    return carriers;
   }
 
   /** Whether the carriers of a short hit take more than counting. */
@@ -86,86 +91,94 @@ final class HitOutput {
   }
 
   /** Adds the selected lanes that carry a short hit, which lies in an event's segment. */
-  void addCarriers(DictionaryHit hit, BlockVisit visit, int event, long[] carriers) {
-    long[] outliers = hit.sparesOutliers ? visit.takeOutliers(carriers) : null;
-    if (outliers != null) {
-      addCarriers(hit.withoutVerdicts(), visit, event, outliers);
+  void addCarriers(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
+    if (hit.sparesOutliers && visit.takeOutliers(lanes, outliers)) {
+      addByStrand(hit.withoutVerdicts(), visit, event, outliers);
     }
-    if (hit.isRuledOut()) {
-      return;
-    }
-    SpanTable table = visit.core;
-    boolean nearEdge = table.nearEdge(event);
-    if (counts != null && !needsPositions(hit, nearEdge)) {
-      count(counts, hit, visit, carriers);
-      return;
-    }
-    Lanes lanes = visit.block.lanes();
-    long place = table.place(event, hit.offset);
-    Pattern pattern = hit.matcher.pattern();
-    describe(hit, visit);
-    for (int word = 0; word < table.words(); word++) {
-      for (long bits = carriers[word]; bits != 0; bits &= bits - 1) {
-        int lane = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        int position = table.position(place, lane);
-        if (!nearEdge || reports(lanes, lane, position, pattern)) {
-          addLane(hit, visit, lane, position);
-        }
-      }
+    boolean nearEdge = visit.core.nearEdge(event);
+    if (counts != null
+        && !nearEdge
+        && !counts.isByStrand()
+        && hit.onPlus == Verdict.YES
+        && hit.onMinus == Verdict.YES) {
+      visit.count(lanes, counts.of(hit, Strand.PLUS));
+    } else {
+      addByStrand(hit, visit, event, lanes);
     }
   }
 
-  private static void count(
-      SampleCounts counts, DictionaryHit hit, BlockVisit visit, long[] carriers) {
-    if (!counts.isByStrand() && hit.onPlus == hit.onMinus) {
-      counts.add(hit, Strand.PLUS, visit, carriers);
-      return;
-    }
-    for (boolean flipped : new boolean[] {false, true}) {
+  private void addByStrand(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
+    for (int side = 0; side < 2; side++) {
+      boolean flipped = side == 1;
       Strand strand = hit.strand(flipped);
-      if (hit.verdict(strand) == Verdict.YES) {
-        counts.add(hit, strand, visit, visit.facing(carriers, flipped));
+      Verdict verdict = hit.verdict(strand);
+      if (verdict == Verdict.NO || !visit.facing(lanes, flipped, facing)) {
+        continue;
+      }
+      if (counts != null && verdict == Verdict.YES && !visit.core.nearEdge(event)) {
+        visit.count(facing, counts.of(hit, strand));
+      } else {
+        carriers().locate(hit, visit, event, facing, flipped);
+        addLocated(hit, strand, visit, carriers());
       }
     }
   }
 
-  /** Adds a match that its bin {@link #reports}, if it passes the filter. */
+  /** Adds a match that its bin {@link Carriers#reports}, if it passes the filter. */
   void addRow(DictionaryHit hit, BlockVisit visit, int lane, int position) {
-    describe(hit, visit);
-    addLane(hit, visit, lane, position);
+    Strand strand = hit.strand(visit.block.lanes().flipped(lane));
+    if (hit.verdict(strand) != Verdict.NO) {
+      carriers().locate(hit, visit, lane, position);
+      addLocated(hit, strand, visit, carriers());
+    }
   }
 
-  /** Sets what all carriers of a hit share. */
-  private void describe(DictionaryHit hit, BlockVisit visit) {
+  private void addLocated(DictionaryHit hit, Strand strand, BlockVisit visit, Carriers located) {
+    Lanes lanes = visit.block.lanes();
     row.hit = hit;
     row.family = visit.key;
     row.motif = hit.matcher.pattern().motif();
     row.mismatches = hit.mismatches;
-  }
-
-  private void addLane(DictionaryHit hit, BlockVisit visit, int lane, int position) {
-    Lanes lanes = visit.block.lanes();
-    row.strand = hit.strand(lanes.flipped(lane));
-    Verdict verdict = hit.verdict(row.strand);
-    if (verdict == Verdict.NO) {
-      return;
-    }
-    Pattern pattern = hit.matcher.pattern();
-    row.sample = visit.sample(lane);
-    row.chrom = lanes.chrom(lane);
-    row.start = lanes.chromStart(lane, position + pattern.motifOffset(), pattern.motifLength());
-    row.end = row.start + pattern.motifLength();
-    if (verdict == Verdict.MAYBE || scan.hasJoin()) {
-      // Only regions are found by it.
-      row.ordinal = lanes.ordinal(lane);
-    }
-    if (verdict == Verdict.MAYBE && !tests().filter().test(row)) {
-      return;
+    row.strand = strand;
+    if (hit.verdict(strand) == Verdict.MAYBE) {
+      filter(hit, lanes, located);
     }
     if (counts != null) {
-      counts.add(hit, row.strand, row.sample);
-      return;
+      Tally tally = counts.of(hit, strand);
+      for (int i = 0; i < located.size; i++) {
+        tally.add(located.samples[i]);
+      }
+    } else if (listing != null) {
+      listing.add(hit, strand, lanes, located);
+    } else {
+      for (int i = 0; i < located.size; i++) {
+        moveRow(hit, lanes, located, i);
+        collectRow();
+      }
     }
+  }
+
+  private void filter(DictionaryHit hit, Lanes lanes, Carriers located) {
+    RowFilter filter = tests().filter();
+    int size = located.size;
+    located.size = 0;
+    for (int i = 0; i < size; i++) {
+      moveRow(hit, lanes, located, i);
+      if (filter.test(row)) {
+        located.keep(i);
+      }
+    }
+  }
+
+  private void moveRow(DictionaryHit hit, Lanes lanes, Carriers located, int index) {
+    row.sample = located.samples[index];
+    row.ordinal = lanes.ordinal(located.lanes[index]);
+    row.chrom = lanes.chrom(located.lanes[index]);
+    row.start = located.starts[index];
+    row.end = row.start + hit.matcher.pattern().motifLength();
+  }
+
+  private void collectRow() {
     Partners partners = scan.hasJoin() ? tests().partners() : null;
     if (partners == null) {
       rows().add(row);
@@ -180,6 +193,8 @@ final class HitOutput {
   void finish() {
     if (counts != null) {
       counts.flush();
+    } else if (listing != null) {
+      listing.flush();
     } else if (rows != null) {
       rows.finish();
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.Marks;
+import org.seqshard.index.text.Roster;
 import org.seqshard.index.text.SpanTable;
 import org.seqshard.index.text.TiledBin;
 
@@ -54,7 +55,7 @@ final class LongMatches {
     if (event < 0) {
       return null;
     }
-    long[] lanes = new long[table.words()];
+    long[] lanes = Roster.noLanes(visit.block.size());
     table.carriers(event, lanes);
     return visit.keepSelected(lanes) ? lanes : null;
   }
@@ -83,7 +84,7 @@ final class LongMatches {
       for (long bits = carriers[word]; bits != 0; bits &= bits - 1) {
         int lane = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
         int position = table.position(place, lane) - pattern.probeOffset();
-        if (HitOutput.reports(visit.block.lanes(), lane, position, pattern)) {
+        if (Carriers.reports(visit.block.lanes(), lane, position, pattern)) {
           open.add(new Open(probeHit, lane, position));
         }
       }

@@ -34,13 +34,15 @@ public final class MatchScan {
     var expander = new Expander(patterns, verdicts, output, cancellation);
     var scanner = candidates == null ? new DictionaryScanner(patterns, expander) : null;
     for (BinRange range : ranges) {
-      expander.enter(range);
+      TextIndex text = range.text();
+      expander.enter(range, text);
       if (scanner != null) {
-        scanner.scan(range, verdicts, cancellation);
+        scanner.scan(text, verdicts, cancellation);
       } else if (candidates != null) {
-        TextIndex text = range.text();
         expander.expand(
-            candidates, firstOf(candidates, text.firstKey()), firstOf(candidates, text.endKey()));
+            candidates,
+            firstOf(candidates, text.nextFamily(0)),
+            firstOf(candidates, text.endKey()));
       }
     }
     output.finish();

@@ -19,10 +19,7 @@ import org.seqshard.wire.Measure;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 
-/**
- * Counts hits in one array by sample id for each motif, mismatch count and strand that the scan
- * tells apart, so that a hit costs one increment at most.
- */
+/** Counts hits in one tally for each motif, mismatch count and strand that the scan tells apart. */
 final class SampleCounts {
   private static final Set<Field> KEYS =
       EnumSet.of(Field.SAMPLE, Field.MOTIF, Field.MISMATCHES, Field.STRAND);
@@ -42,10 +39,9 @@ final class SampleCounts {
 
   private final List<Field> outputs = new ArrayList<>();
   private final int measures;
-  private final int sampleIds;
+  private final int sampleWords;
   private final Consumer<RowBatch> sink;
-  private final long[] @Nullable [] byGroup;
-  private final LaneTally tally = new LaneTally();
+  private final @Nullable Tally[] byGroup;
   private final IntArrayList used = new IntArrayList();
 
   static boolean canServe(Scan scan) {
@@ -62,39 +58,30 @@ final class SampleCounts {
   SampleCounts(Scan scan, Consumer<RowBatch> sink) {
     scan.getOutputsList().forEach(output -> outputs.add(output.getField()));
     this.measures = scan.getMeasuresCount();
-    this.sampleIds = Byte.SIZE * scan.getSamples().size();
+    this.sampleWords = Math.ceilDiv(scan.getSamples().size(), Long.BYTES);
     this.sink = sink;
     var source = scan.getLeft().getMatches();
     this.motifs = outputs.contains(Field.MOTIF) ? source.getMotifsCount() : 1;
     this.mismatchCounts = outputs.contains(Field.MISMATCHES) ? source.getMaxMismatches() + 1 : 1;
     this.strands = outputs.contains(Field.STRAND) ? 2 : 1;
-    this.byGroup = new long[motifs * mismatchCounts * strands][];
+    this.byGroup = new Tally[motifs * mismatchCounts * strands];
   }
 
   boolean isByStrand() {
     return strands > 1;
   }
 
-  void add(DictionaryHit hit, Strand strand, int sample) {
-    of(hit, strand)[sample]++;
-  }
-
-  /** Counts a hit for some selected lanes of a block. */
-  void add(DictionaryHit hit, Strand strand, BlockVisit visit, long[] lanes) {
-    tally.add(visit, lanes, of(hit, strand));
-  }
-
-  /** The counts by sample id that a hit adds to, until the next flush. */
-  private long[] of(DictionaryHit hit, Strand strand) {
+  /** The counts that a hit adds to, until the next call. */
+  Tally of(DictionaryHit hit, Strand strand) {
     int group = motifs > 1 ? hit.matcher.pattern().motif() : 0;
     group = group * mismatchCounts + (mismatchCounts > 1 ? hit.mismatches : 0);
     group = group * strands + (strands > 1 && strand == Strand.MINUS ? 1 : 0);
-    long[] counts = byGroup[group];
+    Tally counts = byGroup[group];
     if (counts == null) {
-      if ((long) used.size() * sampleIds > MAX_COUNTERS) {
+      if ((long) used.size() * sampleWords * Long.SIZE > MAX_COUNTERS) {
         flush();
       }
-      counts = new long[sampleIds];
+      counts = new Tally(sampleWords);
       byGroup[group] = counts;
       used.add(group);
     }
@@ -102,8 +89,7 @@ final class SampleCounts {
   }
 
   void flush() {
-    tally.settle();
-    int step = Math.max(1, BATCH_ROWS / Math.max(1, sampleIds));
+    int step = Math.max(1, BATCH_ROWS / Math.max(1, sampleWords * Long.SIZE));
     for (int from = 0; from < used.size(); from += step) {
       send(Arrays.copyOfRange(used.buffer, from, Math.min(used.size(), from + step)));
     }
@@ -111,21 +97,22 @@ final class SampleCounts {
   }
 
   private void send(int[] groups) {
-    long[][] taken = new long[groups.length][];
-    Arrays.setAll(taken, i -> take(groups[i]));
-    // The loop below writes one row ahead.
-    long[] samples = new long[Arrays.stream(taken).mapToInt(SampleCounts::notZero).sum() + 1];
-    long[] totals = new long[samples.length];
+    int most = 0;
+    for (int group : groups) {
+      most += requireNonNull(byGroup[group]).samples();
+    }
+    long[] samples = new long[most];
+    long[] totals = new long[most];
     int[] groupEnds = new int[groups.length];
     int rows = 0;
     for (int i = 0; i < groups.length; i++) {
-      long[] counts = taken[i];
-      for (int sample = 0; sample < counts.length; sample++) {
-        samples[rows] = sample;
-        totals[rows] = counts[sample];
-        // Keeps the row unless its count is 0, without a branch that tags would make random.
-        rows += (int) (-counts[sample] >>> 63);
+      int end = requireNonNull(byGroup[groups[i]]).list(samples, totals, rows);
+      byGroup[groups[i]] = null;
+      if (end > rows && !outputs.contains(Field.SAMPLE)) {
+        totals[rows] = Arrays.stream(totals, rows, end).sum();
+        end = rows + 1;
       }
+      rows = end;
       groupEnds[i] = rows;
     }
     if (rows == 0) {
@@ -140,21 +127,6 @@ final class SampleCounts {
       columns.add(new Column.Longs(totals));
     }
     sink.accept(new RowBatch(rows, columns));
-  }
-
-  /** A group's counts by sample, or their sum alone if samples are not told apart. */
-  private long[] take(int group) {
-    long[] counts = requireNonNull(byGroup[group]);
-    byGroup[group] = null;
-    return outputs.contains(Field.SAMPLE) ? counts : new long[] {Arrays.stream(counts).sum()};
-  }
-
-  private static int notZero(long[] counts) {
-    long found = 0;
-    for (long count : counts) {
-      found += -count >>> 63;
-    }
-    return (int) found;
   }
 
   private Column digits(Field field, int[] groups, int[] groupEnds) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.seqshard.common.Strand;
 import org.seqshard.index.dna.Bases;
+import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.MarksIndex;
 import org.seqshard.plan.Dataset;
@@ -63,14 +64,17 @@ final class Verdicts {
     this.filter = scan.hasJoin() ? withPartner(left, scan.getJoin()) : left;
   }
 
-  /** The scan's samples, less those that lack a track which the filter insists on. */
-  SampleSet samples() {
-    return new SampleSet(samples);
+  /** The scan's samples, less those that lack a track which the filter insists on, as a bitmap. */
+  long[] samples() {
+    return samples.toLongArray();
   }
 
-  void enter(MarksIndex index) {
+  void enter(BinRange range) {
     marksByKey.clear();
-    tracks.forEach(track -> marksByKey.add(index.of(track)));
+    if (!tracks.isEmpty()) {
+      MarksIndex index = range.marks();
+      tracks.forEach(track -> marksByKey.add(index.of(track)));
+    }
   }
 
   /** The marks that the other calls need for a family of the range. */
@@ -80,6 +84,15 @@ final class Verdicts {
       ofTracks[track] = marksByKey.get(track).apply(key);
     }
     return ofTracks;
+  }
+
+  /** No row starts at this offset of a family, or after it. */
+  int possibleEnd(Marks[] familyMarks) {
+    int end = Integer.MAX_VALUE;
+    for (int i = 0; i < required.size(); i++) {
+      end = Math.min(end, familyMarks[required.get(i)].touchedEnd());
+    }
+    return end;
   }
 
   /** Of the 64 cells in the word that has an offset, those in which a row may start. */

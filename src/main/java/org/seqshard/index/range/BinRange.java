@@ -8,6 +8,7 @@ import org.seqshard.index.dna.BinText;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
+import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.MarksIndex;
 import org.seqshard.index.text.TextIndex;
 import org.seqshard.index.text.TiledBin;
@@ -15,13 +16,24 @@ import org.seqshard.store.StoredFile;
 import org.seqshard.wire.FileKind;
 
 /** All the files of a bin range, opened for reading. Immutable and thread-safe. */
-public record BinRange(TextIndex text, MarksIndex marks, RegionIndex regions) {
-  /** Reads only the files' trailers. Their order has no effect on any answer. */
+public record BinRange(
+    List<StoredFile> textFiles, List<StoredFile> marksFiles, RegionIndex regions) {
+  /** The files' order has no effect on any answer. */
   public static BinRange open(List<StoredFile> files) {
     return new BinRange(
-        new TextIndex(ofKind(files, FileKind.TEXT)),
-        new MarksIndex(ofKind(files, FileKind.MARKS)),
+        ofKind(files, FileKind.TEXT),
+        ofKind(files, FileKind.MARKS),
         RegionIndex.open(ofKind(files, FileKind.REGIONS)));
+  }
+
+  /** A new reader, for one request. */
+  public TextIndex text() {
+    return new TextIndex(textFiles);
+  }
+
+  /** A new reader, for one request. */
+  public MarksIndex marks() {
+    return new MarksIndex(marksFiles);
   }
 
   static List<StoredFile> ofKind(List<StoredFile> files, FileKind kind) {
@@ -30,12 +42,13 @@ public record BinRange(TextIndex text, MarksIndex marks, RegionIndex regions) {
 
   /** One stored bin as it was loaded. */
   public Optional<BinText> text(int key, int sample, int ordinal) {
-    for (Block block : text.family(key).blocks()) {
+    FamilyText family = text().family(key);
+    for (Block block : family.blocks()) {
       List<TiledBin> found =
           block.decode(
               lane -> block.sample(lane) == sample && block.lanes().ordinal(lane) == ordinal);
       if (!found.isEmpty()) {
-        return Optional.of(found.getFirst().text(text.family(key).dictionary()));
+        return Optional.of(found.getFirst().text(family.dictionary()));
       }
     }
     return Optional.empty();
@@ -43,8 +56,9 @@ public record BinRange(TextIndex text, MarksIndex marks, RegionIndex regions) {
 
   /** Gives the sink each bin that these samples have in a family, with its sample. */
   public void texts(int key, BitSet samples, ObjIntConsumer<BinText> sink) {
-    Dictionary dictionary = text.family(key).dictionary();
-    for (Block block : text.family(key).blocks()) {
+    FamilyText family = text().family(key);
+    Dictionary dictionary = family.dictionary();
+    for (Block block : family.blocks()) {
       for (TiledBin bin : block.decode(lane -> samples.get(block.sample(lane)))) {
         sink.accept(bin.text(dictionary), bin.sample());
       }

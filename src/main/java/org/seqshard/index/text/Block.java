@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +13,22 @@ public final class Block {
 
   static final String LABEL = "block";
 
-  private static final int CORE_COLUMN = 1;
+  private static final int CORE_COLUMN = Roster.COLUMNS;
   private static final int FLANK_COLUMN = CORE_COLUMN + SpanTable.COLUMNS;
   private static final int LANE_COLUMN = FLANK_COLUMN + SpanTable.COLUMNS;
 
   private final int key;
   private final Part part;
-  private final Packed samples;
+  private final Packed stripWords;
+  private final Packed stripMembers;
+  private @Nullable Roster roster;
   private @Nullable Lanes lanes;
 
   Block(int key, Part part) {
     this.key = key;
     this.part = part;
-    this.samples = part.column(0);
-    // A file can be damaged while it is open, and its sizes must not then size arrays.
-    Objects.checkIndex(samples.size(), MAX_LANES + 1);
+    this.stripWords = part.column(0);
+    this.stripMembers = part.column(1);
   }
 
   static void fetchHeaders(Part part, Prefetch prefetch) {
@@ -40,21 +40,29 @@ public final class Block {
     part.fetchHeaders(LANE_COLUMN + Lanes.COLUMNS, prefetch);
   }
 
-  public void fetchSamples(Prefetch prefetch) {
-    samples.fetchAll(prefetch);
+  public void fetchRoster(Prefetch prefetch) {
+    stripWords.fetchAll(prefetch);
+    stripMembers.fetchAll(prefetch);
   }
 
   Part part() {
     return part;
   }
 
+  public Roster roster() {
+    if (roster == null) {
+      roster = new Roster(stripWords, stripMembers);
+    }
+    return roster;
+  }
+
   /** The number of lanes. */
   public int size() {
-    return samples.size();
+    return roster().lanes();
   }
 
   public int sample(int lane) {
-    return samples.getInt(lane);
+    return roster().sample(lane);
   }
 
   public Lanes lanes() {
@@ -66,12 +74,12 @@ public final class Block {
 
   /** A new reader of the starts at which a bin may own a match of up to 32 bases. */
   public SpanTable core() {
-    return new SpanTable(part, CORE_COLUMN, size());
+    return new SpanTable(part, CORE_COLUMN);
   }
 
   /** A new reader of all other starts. */
   public SpanTable flanks() {
-    return new SpanTable(part, FLANK_COLUMN, size());
+    return new SpanTable(part, FLANK_COLUMN);
   }
 
   /** The bins of the wanted lanes, in their order. One pass over the block serves them all. */

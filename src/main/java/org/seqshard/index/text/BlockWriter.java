@@ -1,7 +1,9 @@
 package org.seqshard.index.text;
 
+import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
@@ -10,7 +12,7 @@ import org.seqshard.index.dna.Bin;
  * Collects bins of one family as the lanes of a block.
  *
  * <pre>
- * samples        for each lane
+ * samples        see {@link Roster}
  * core table     the starts at which a bin may own a match of up to 32 bases
  * flank table    all other starts; both tables as in {@link SpanTableWriter}
  * ordinals, chrom numbers, chrom lengths, starts, lengths, flipped   for each lane
@@ -29,8 +31,14 @@ final class BlockWriter {
   private final SpanTableWriter core = new SpanTableWriter();
   private final SpanTableWriter flanks = new SpanTableWriter();
 
+  private int spans;
+
   void add(TiledBin bin) {
     bins.add(bin);
+    spans += bin.spans.length;
+  }
+
+  private void addLane(TiledBin bin) {
     int[] gaps = bin.gaps;
     int ownedStart = bin.ownedStart();
     int ownedEnd = bin.ownedEnd();
@@ -64,17 +72,33 @@ final class BlockWriter {
   }
 
   boolean isFull() {
-    return bins.size() >= Block.MAX_LANES || core.spans() + flanks.spans() >= MAX_SPANS;
+    return bins.size() >= Block.MAX_LANES || spans >= MAX_SPANS;
   }
 
   PartWriter finish() {
     var part = new PartWriter();
-    LongArrayList samples = part.numbers();
-    bins.forEach(bin -> samples.add(bin.sample));
+    sortBins();
+    bins.forEach(this::addLane);
+    Roster.write(bins.stream().mapToInt(TiledBin::sample).toArray(), part);
     core.writeTo(part);
     flanks.writeTo(part);
     writeBins(part);
     return part;
+  }
+
+  /** Puts each sample's first bin before any second one, so that a roster has few strips. */
+  private void sortBins() {
+    var binsBySample = new IntIntHashMap();
+    long[] order = new long[bins.size()];
+    for (int i = 0; i < order.length; i++) {
+      int sample = bins.get(i).sample;
+      order[i] = ((long) binsBySample.addTo(sample, 1) << 32 | sample) * Block.MAX_LANES + i;
+    }
+    Arrays.sort(order);
+    List<TiledBin> unsorted = List.copyOf(bins);
+    for (int lane = 0; lane < order.length; lane++) {
+      bins.set(lane, unsorted.get((int) (order[lane] % Block.MAX_LANES)));
+    }
   }
 
   private void writeBins(PartWriter part) {

@@ -27,15 +27,15 @@ record Chunk(int start, Packed bounds, Packed words) {
     return start + words.size() * Bases.WINDOW;
   }
 
-  /** Bases past the chunk's end are whatever follows in the file. */
+  /** Bases past the chunk's end read as A. */
   long window(int offset) {
     int word = (offset - start) >>> 5;
-    return Bases.join(words.word(word), words.word(word + 1), offset & 31);
+    return Bases.join(words.word(word), words.wordOrZero(word + 1), offset & 31);
   }
 
   void fetchWindow(int offset, Prefetch prefetch) {
     int word = (offset - start) >>> 5;
-    words.fetch(word, word + 1, prefetch);
+    words.fetch(word, Math.min(word + 1, words.size() - 1), prefetch);
   }
 
   /** Collects a chunk's columns. */

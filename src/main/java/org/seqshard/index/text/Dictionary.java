@@ -5,7 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.seqshard.index.dna.Bases;
 
-/** One family's distinct text, read in place from the chunks in a range's files. Thread-safe. */
+/**
+ * One family's distinct text, read in place from the chunks in a range's files. For one request, on
+ * one thread.
+ */
 public final class Dictionary {
   private static final Comparator<Chunk> BY_START = Comparator.comparingInt(Chunk::start);
 

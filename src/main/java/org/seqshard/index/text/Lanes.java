@@ -1,7 +1,6 @@
 package org.seqshard.index.text;
 
 import java.util.Arrays;
-import java.util.Objects;
 import org.seqshard.index.dna.Bin;
 
 /** Where the bins of a block lie in their samples. Not thread-safe. */
@@ -52,16 +51,21 @@ public final class Lanes {
 
   /** {@link #flipped(int)} for the 64 lanes of one word of a bitmap. */
   public long flippedLanes(int word) {
-    return flipped.bits() == 0 ? -flipped.least() : flipped.word(word);
+    return flipped.isConstant() ? -flipped.get(0) : flipped.word(word);
+  }
+
+  /** The same for lanes whose {@link #chrom} is the same. */
+  public int chromNumber(int lane) {
+    return chroms.getInt(lane);
   }
 
   public String chrom(int lane) {
-    return names.get(chroms.getInt(lane));
+    return names.get(chromNumber(lane));
   }
 
   /** The forward-strand start of the stretch of this length at a position. */
-  public long chromStart(int lane, int position, int length) {
-    return flipped(lane) ? textEnd(lane) - position - length : textStart(lane) + position;
+  public long chromStart(int lane, boolean isFlipped, int position, int length) {
+    return isFlipped ? textEnd(lane) - position - length : textStart(lane) + position;
   }
 
   /**
@@ -100,7 +104,6 @@ public final class Lanes {
 
   int[] gaps(int lane) {
     int from = gapEnds.listStart(lane);
-    Objects.checkFromToIndex(from, gapEnds.getInt(lane), gaps.size());
     int[] bounds = new int[gapEnds.getInt(lane) - from];
     Arrays.setAll(bounds, i -> gaps.getInt(from + i));
     return bounds;

@@ -5,32 +5,32 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.BitSet;
 
 /**
- * The {@link Marks} of one family and track while they are built or merged. A MARKS file is a
- * {@link PartFileWriter file of parts}, each of bare words and labelled with its kind and track:
+ * The {@link Marks} of one family and track while a build adds to them. A MARKS file is a {@link
+ * PartFileWriter file of parts}, each labelled with its track. A part has all the bits of the
+ * earlier editions, so only the latest is ever read.
  *
  * <pre>
- * cells     for every 64 cells, those that are touched and then those that are shallow
- * outliers  sample ids; left out if there are none
+ * touched   a bit for each cell, up to the last word that has one set
+ * shallow   the same
+ * outliers  ascending sample ids
  * </pre>
  */
 final class MarkCells {
-  static final String CELLS = "cells ";
-  static final String OUTLIERS = "outliers ";
-
-  private static final int TOUCHED = 0;
-  private static final int SHALLOW = 1;
-
-  private final LongArrayList words = new LongArrayList();
-  private final BitSet outliers = new BitSet();
+  private final PartWriter part = new PartWriter();
+  private final LongArrayList touched = part.words();
+  private final LongArrayList shallow = part.words();
+  private final BitSet outliers;
+  private final int edition;
 
   MarkCells(Marks stored) {
-    for (Packed part : stored.cells) {
-      reach(part.size());
-      for (int word = 0; word < part.size(); word++) {
-        words.buffer[word] |= part.word(word);
-      }
+    for (int offset = 0; offset < stored.touchedEnd(); offset += Marks.WORD_BASES) {
+      touched.add(stored.touchedCells(offset));
     }
-    stored.forEachOutlier(outliers::set);
+    for (int offset = 0; offset < stored.shallowEnd(); offset += Marks.WORD_BASES) {
+      shallow.add(stored.shallowCells(offset));
+    }
+    outliers = BitSet.valueOf(stored.outliers());
+    edition = stored.edition + 1;
   }
 
   int outliers() {
@@ -43,32 +43,34 @@ final class MarkCells {
 
   /** Like the next two, takes cells as pairs of first and last. */
   void touch(IntArrayList cells) {
-    set(cells, TOUCHED);
+    set(cells, touched);
   }
 
   void makeShallow(IntArrayList cells) {
-    set(cells, SHALLOW);
+    set(cells, shallow);
   }
 
   /** How many of the cells are so far touched and not shallow. */
   int deepAmong(IntArrayList cells) {
     int deep = 0;
     for (int i = 0; i < cells.size(); i += 2) {
-      int end = Math.min(cells.get(i + 1) / Long.SIZE + 1, words.size() / 2);
+      int end = Math.min(cells.get(i + 1) / Long.SIZE + 1, touched.size());
       for (int word = cells.get(i) / Long.SIZE; word < end; word++) {
-        long bits = words.get(2 * word + TOUCHED) & ~words.get(2 * word + SHALLOW);
+        long bits = touched.get(word) & ~(word < shallow.size() ? shallow.get(word) : 0);
         deep += Long.bitCount(bits & mask(word, cells.get(i), cells.get(i + 1)));
       }
     }
     return deep;
   }
 
-  private void set(IntArrayList cells, int kind) {
+  private static void set(IntArrayList cells, LongArrayList words) {
     for (int i = 0; i < cells.size(); i += 2) {
       int end = cells.get(i + 1) / Long.SIZE + 1;
-      reach(2 * end);
+      if (words.size() < end) {
+        words.resize(end);
+      }
       for (int word = cells.get(i) / Long.SIZE; word < end; word++) {
-        words.buffer[2 * word + kind] |= mask(word, cells.get(i), cells.get(i + 1));
+        words.buffer[word] |= mask(word, cells.get(i), cells.get(i + 1));
       }
     }
   }
@@ -78,16 +80,9 @@ final class MarkCells {
         & (word == last / Long.SIZE ? -1L >>> ~last : -1L);
   }
 
-  private void reach(int size) {
-    if (words.size() < size) {
-      words.resize(size);
-    }
-  }
-
   void write(int key, String track, PartFileWriter out) {
-    out.write(key, CELLS + track, words.toArray());
-    if (!outliers.isEmpty()) {
-      out.write(key, OUTLIERS + track, outliers.stream().asLongStream().toArray());
-    }
+    LongArrayList ids = part.numbers();
+    outliers.stream().forEach(ids::add);
+    out.write(key, track, edition, part);
   }
 }

@@ -3,9 +3,10 @@ package org.seqshard.index.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +20,15 @@ final class Names {
   Names(Part part, int firstColumn) {
     ends = part.column(firstColumn);
     bytes = part.column(firstColumn + 1);
-    // Names differ, so only damage can make them outnumber their bytes.
-    decoded = new String[Objects.checkIndex(ends.size(), bytes.size() + 2)];
+    decoded = new String[ends.size()];
   }
 
-  int size() {
-    return decoded.length;
+  List<String> all() {
+    List<String> names = new ArrayList<>(decoded.length);
+    for (int number = 0; number < decoded.length; number++) {
+      names.add(get(number));
+    }
+    return names;
   }
 
   void fetch(Prefetch prefetch) {
@@ -35,7 +39,6 @@ final class Names {
     String name = decoded[number];
     if (name == null) {
       int from = ends.listStart(number);
-      Objects.checkFromToIndex(from, ends.getInt(number), bytes.size());
       byte[] utf8 = new byte[ends.getInt(number) - from];
       for (int i = 0; i < utf8.length; i++) {
         utf8[i] = (byte) bytes.get(from + i);

@@ -5,24 +5,87 @@ import static org.seqshard.store.FileFormat.LONG;
 import java.lang.foreign.MemorySegment;
 import org.seqshard.store.BitPacking;
 
-/** One column of a {@link Part}: numbers of a fixed width in bits, read in place. */
-record Packed(MemorySegment file, long start, int size, int bits, long mask, long least) {
+/**
+ * One column of a {@link Part}: numbers of a fixed width in bits, read in place. No method returns
+ * a number that the part has not checked.
+ */
+final class Packed {
+  private final Part part;
+  private final MemorySegment body;
+  private final long firstBit;
+  private final int size;
+  private final int bits;
+  private final long mask;
+  private final long least;
+
+  /** An entry that starts from the first of these bits to the second is known to be checked. */
+  private long lowestChecked;
+
+  private long highestChecked;
+
+  Packed(Part part, MemorySegment body, long start, int size, int bits, long least) {
+    this.part = part;
+    this.body = body;
+    this.firstBit = start * Byte.SIZE;
+    this.size = size;
+    this.bits = bits;
+    this.mask = BitPacking.mask(bits);
+    this.least = least;
+    this.highestChecked = bits == 0 ? Long.MAX_VALUE : -1;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Whether the entries are all the same. They then take no bits. */
+  boolean isConstant() {
+    return bits == 0;
+  }
+
   long get(int index) {
-    return least + BitPacking.read(file, start * Byte.SIZE + (long) index * bits, mask);
+    return least + BitPacking.read(body, checked(bit(index)), mask);
   }
 
   int getInt(int index) {
     return (int) get(index);
   }
 
-  /** An entry of a column of whole words. */
+  /** 64 bits of the column: an entry, if it is one of whole words. */
   long word(int index) {
-    return file.get(LONG, start + (long) Long.BYTES * index);
+    long bit = firstBit + (long) Long.SIZE * index;
+    return body.get(LONG, checked(bit) >>> 3);
+  }
+
+  /** As if a column of words went on with zeros. */
+  long wordOrZero(int index) {
+    return index < size ? word(index) : 0;
+  }
+
+  private long bit(int index) {
+    return firstBit + (long) index * bits;
+  }
+
+  private long checked(long bit) {
+    if (bit < lowestChecked || bit > highestChecked) {
+      check(bit);
+    }
+    return bit;
+  }
+
+  private void check(long bit) {
+    long first = bit >>> 3;
+    long last = (bit + bits - 1) >>> 3;
+    part.check(first, last);
+    lowestChecked = part.checkedFrom(first) * Byte.SIZE;
+    highestChecked = part.checkedUpTo(last) * Byte.SIZE - bits;
   }
 
   /** Asks for the entries from one to another, both included. */
   void fetch(int first, int last, Prefetch prefetch) {
-    prefetch.add(file, place(first), place(last + 1));
+    if (first <= last && (bit(first) < lowestChecked || bit(last) > highestChecked)) {
+      part.fetch(bit(first) >>> 3, (bit(last + 1) - 1) >>> 3, prefetch);
+    }
   }
 
   void fetchAll(Prefetch prefetch) {
@@ -30,15 +93,14 @@ record Packed(MemorySegment file, long start, int size, int bits, long mask, lon
   }
 
   void fetch(int index, Prefetch prefetch) {
-    prefetch.add(file, place(index));
-  }
-
-  private long place(int index) {
-    return start + (((long) index * bits) >>> 3);
+    fetch(index, index, prefetch);
   }
 
   void copyWords(int from, long[] target, int at, int words) {
-    MemorySegment.copy(file, LONG, start + (long) Long.BYTES * from, target, at, words);
+    if (words > 0) {
+      part.check(bit(from) >>> 3, (bit(from + words) - 1) >>> 3);
+      MemorySegment.copy(body, LONG, bit(from) >>> 3, target, at, words);
+    }
   }
 
   /** In a column that holds where each of some lists ends: where one starts. */

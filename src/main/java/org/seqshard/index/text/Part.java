@@ -1,42 +1,94 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.INT;
+import static org.seqshard.store.FileFormat.BLOCK_BYTES;
 import static org.seqshard.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.store.BitPacking;
+import java.util.Objects;
+import org.seqshard.store.StoredFile;
 
 /**
- * Some columns of numbers at one place in a file, as {@link PartWriter} laid them out, or bare
- * words.
+ * Some columns of numbers at one place in a file, as {@link PartWriter} laid them out. It checks
+ * each of the file's blocks when it is first read, so it serves one request, on one thread. Here
+ * those blocks are called pages, since a {@link Block} is made of bins.
  */
-record Part(MemorySegment file, long start, long end) {
+final class Part {
   static final int COLUMN_HEADER_BYTES = 16;
+
+  private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
+
+  /** Whoever reads further reads in order, which the CPU foresees by itself. */
+  private static final int MOST_PAGES_FETCHED = 4;
+
+  private final StoredFile file;
+  private final long start;
+  private final long end;
+  private final long firstPageAt;
+  private final long[] checkedPages;
+
+  Part(StoredFile file, long start, long end) {
+    Objects.checkFromToIndex(start, end, file.size());
+    this.file = file;
+    this.start = start;
+    this.end = end;
+    this.firstPageAt = start & -BLOCK_BYTES;
+    this.checkedPages = new long[(page(end) >>> 6) + 1];
+  }
 
   Packed column(int number) {
     long header = start + (long) COLUMN_HEADER_BYTES * number;
-    long coding = file.get(LONG, header);
-    int bits = (int) coding & 0xff;
-    long mask = BitPacking.mask(bits);
+    check(header, header + COLUMN_HEADER_BYTES - 1);
+    MemorySegment body = file.unchecked();
+    long coding = body.get(LONG, header);
+    long extent = body.get(LONG, header + Long.BYTES);
     return new Packed(
-        file,
-        start + file.get(INT, header + 8),
-        file.get(INT, header + 12),
-        bits,
-        mask,
-        coding >> 8);
+        this, body, start + (int) extent, (int) (extent >>> 32), (int) coding & 0xff, coding >> 8);
   }
 
   void fetchHeaders(int columns, Prefetch prefetch) {
-    prefetch.add(file, start, start + (long) COLUMN_HEADER_BYTES * columns);
-  }
-
-  /** The whole of a part that is bare words. */
-  Packed words() {
-    return new Packed(file, start, (int) ((end - start) / Long.BYTES), Long.SIZE, -1, 0);
+    fetch(start, start + (long) COLUMN_HEADER_BYTES * columns - 1, prefetch);
   }
 
   MemorySegment bytes() {
-    return file.asSlice(start, end - start);
+    return file.read(start, end - start);
+  }
+
+  /** Like the next, takes the file's bytes from one to another, both included. */
+  void check(long first, long last) {
+    for (int page = page(first); page <= page(last); page++) {
+      if (!Bits.get(checkedPages, page)) {
+        file.check(pageAt(page), 1);
+        Bits.flip(checkedPages, page);
+      }
+    }
+  }
+
+  void fetch(long first, long last, Prefetch prefetch) {
+    int lastPage = Math.min(page(last), page(first) + MOST_PAGES_FETCHED - 1);
+    for (int page = page(first); page <= lastPage; page++) {
+      if (!Bits.get(checkedPages, page)) {
+        prefetch.add(file, pageAt(page));
+      }
+    }
+  }
+
+  /** Where a stretch of checked bytes starts that reaches this checked byte. */
+  long checkedFrom(long place) {
+    int page = page(place);
+    return pageAt(page + 1 - Long.numberOfLeadingZeros(~(checkedPages[page >>> 6] << ~page)));
+  }
+
+  /** Where a stretch of checked bytes ends that goes on from this checked byte. */
+  long checkedUpTo(long place) {
+    int page = page(place);
+    return pageAt(page + Long.numberOfTrailingZeros(~(checkedPages[page >>> 6] >>> page)));
+  }
+
+  private int page(long place) {
+    return (int) ((place - firstPageAt) >> PAGE_SHIFT);
+  }
+
+  private long pageAt(int page) {
+    return firstPageAt + ((long) page << PAGE_SHIFT);
   }
 }

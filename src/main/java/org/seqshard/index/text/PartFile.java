@@ -1,39 +1,43 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.LONG;
-
-import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.store.StoredFile;
 
-/** A file that {@link PartFileWriter} wrote. Thread-safe. */
+/** A file that {@link PartFileWriter} wrote. For one request, on one thread. */
 final class PartFile {
-  private final MemorySegment body;
+  private static final Comparator<StoredFile> BY_NAME =
+      Comparator.comparing(file -> file.ref().getName());
+
+  private final StoredFile file;
   private final Packed keys;
   private final Packed labels;
   private final List<String> labelNames;
+  private final Packed editions;
   private final Packed starts;
 
   private PartFile(StoredFile file) {
-    body = file.body();
-    long trailer = body.byteSize() - Long.BYTES;
-    Part directory = new Part(body, body.get(LONG, trailer), trailer);
+    this.file = file;
+    long trailer = file.size() - Long.BYTES;
+    Part directory = new Part(file, file.readLong(trailer), trailer);
     keys = directory.column(0);
     labels = directory.column(1);
-    starts = directory.column(2);
-    var names = new Names(directory, 3);
-    labelNames = IntStream.range(0, names.size()).mapToObj(names::get).toList();
+    editions = directory.column(2);
+    starts = directory.column(3);
+    labelNames = new Names(directory, 4).all();
   }
 
   /** In order of name, so that the same files always give the same rows in the same order. */
   static List<PartFile> open(List<StoredFile> files) {
-    return files.stream()
-        .sorted(Comparator.comparing(file -> file.ref().getName()))
-        .map(PartFile::new)
-        .toList();
+    List<StoredFile> sorted = new ArrayList<>(files);
+    sorted.sort(BY_NAME);
+    List<PartFile> opened = new ArrayList<>(sorted.size());
+    for (StoredFile file : sorted) {
+      opened.add(new PartFile(file));
+    }
+    return opened;
   }
 
   /** The least key from this one up that any of the files has, or {@link Candidate#KEYS}. */
@@ -71,7 +75,11 @@ final class PartFile {
     return labels.getInt(entry);
   }
 
+  int edition(int entry) {
+    return editions.getInt(entry);
+  }
+
   Part part(int entry) {
-    return new Part(body, starts.get(entry), starts.get(entry + 1));
+    return new Part(file, starts.get(entry), starts.get(entry + 1));
   }
 }

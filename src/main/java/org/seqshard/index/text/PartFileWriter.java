@@ -12,8 +12,8 @@ import org.seqshard.wire.FileRef;
  *
  * <pre>
  * parts      in order of family key
- * directory  a part with columns: each part's key, the number of its label, and its start (then
- *            the last one's end); where each label ends in the next column; labels in UTF-8
+ * directory  a part with columns: each part's key, the number of its label, its edition (0 in a
+ *            TEXT file), and its start (then the last one's end); labels as in {@link Names}
  * trailer    where the directory starts (8)
  * </pre>
  */
@@ -22,6 +22,7 @@ final class PartFileWriter implements AutoCloseable {
   private final PartWriter directory = new PartWriter();
   private final LongArrayList keys = directory.numbers();
   private final LongArrayList labels = directory.numbers();
+  private final LongArrayList editions = directory.numbers();
   private final LongArrayList starts = directory.numbers();
   private final Names.Writer labelNames = new Names.Writer(directory);
 
@@ -29,29 +30,23 @@ final class PartFileWriter implements AutoCloseable {
     this.out = store.create(kind);
   }
 
-  void write(int key, String label, PartWriter part) {
-    begin(key, label);
+  void write(int key, String label, int edition, PartWriter part) {
+    begin(key, label, edition);
     part.writeTo(out);
   }
 
-  void write(int key, String label, long[] words) {
-    begin(key, label);
-    for (long word : words) {
-      out.writeLong(word);
-    }
-  }
-
-  void copy(int key, String label, Part part) {
-    begin(key, label);
+  void copy(int key, String label, int edition, Part part) {
+    begin(key, label, edition);
     out.write(part.bytes());
   }
 
-  private void begin(int key, String label) {
+  private void begin(int key, String label, int edition) {
     if (!keys.isEmpty() && key < keys.get(keys.size() - 1)) {
       throw new IllegalArgumentException("family " + key + " is out of order");
     }
     keys.add(key);
     labels.add(labelNames.number(label));
+    editions.add(edition);
     starts.add(out.position());
   }
 

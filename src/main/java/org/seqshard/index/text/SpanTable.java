@@ -27,14 +27,14 @@ public final class SpanTable {
   private final Packed sets;
   private @Nullable Positions positions;
 
-  SpanTable(Part part, int firstColumn, int lanes) {
+  SpanTable(Part part, int firstColumn) {
     this.part = part;
     this.firstColumn = firstColumn;
-    this.lanes = lanes;
+    int coding = part.column(firstColumn).getInt(0);
+    bucketShift = coding & 0xff;
+    offsetShift = coding >>> 8 & 0xff;
+    lanes = coding >>> 16;
     words = Bits.words(lanes);
-    Packed coding = part.column(firstColumn);
-    bucketShift = coding.getInt(0);
-    offsetShift = coding.getInt(1);
     buckets = part.column(firstColumn + 1);
     events = part.column(firstColumn + 2);
     sets = part.column(firstColumn + 3);
@@ -51,7 +51,7 @@ public final class SpanTable {
   }
 
   public void fetchBucket(int offset, Prefetch prefetch) {
-    buckets.fetch(offset >>> bucketShift, prefetch);
+    buckets.fetch(offset >>> bucketShift, (offset >>> bucketShift) + 1, prefetch);
   }
 
   public void fetchEvents(int offset, Prefetch prefetch) {

@@ -14,7 +14,8 @@ import java.util.Arrays;
  * shift that changes only at its insertions and deletions, if segments are taken by rank.
  *
  * <pre>
- * coding       the bits of a bucket's width, and of an event below its offset
+ * coding       one number, from its low end: the bits of a bucket's width (8 bits), those of an
+ *              event below its offset (8), and how many lanes there are
  * buckets      for equal steps of offset, the number of events before it
  * events       offset, a set of lanes, whether that set is whole, and whether a hit in the segment
  *              needs its position checked. A whole set is the lanes that are in a span after the
@@ -55,10 +56,6 @@ final class SpanTableWriter {
     laneEnds.add(spans.size());
   }
 
-  int spans() {
-    return spans.size();
-  }
-
   void writeTo(PartWriter part) {
     writeEvents(part);
     int[] usual = new int[offsets.size()];
@@ -86,7 +83,7 @@ final class SpanTableWriter {
     int end = offsets.isEmpty() ? 0 : offsets.get(offsets.size() - 1);
     long width = 1 + (long) end * EVENTS_A_BUCKET / Math.max(1, offsets.size());
     int bucketShift = Long.SIZE - 1 - Long.numberOfLeadingZeros(width);
-    coding.add(bucketShift, offsetShift);
+    coding.add(laneEnds.size() << 16 | offsetShift << 8 | bucketShift);
     for (int event = 0; event < events.size(); event++) {
       events.buffer[event] |= (long) offsets.get(event) << offsetShift;
       while (buckets.size() <= offsets.get(event) >>> bucketShift) {

@@ -29,12 +29,12 @@ final class TextFileWriter implements AutoCloseable {
 
   void copyBlock(int key, Block whole) {
     moveTo(key);
-    file.copy(key, Block.LABEL, whole.part());
+    file.copy(key, Block.LABEL, 0, whole.part());
   }
 
   void addChunk(int key, PartWriter chunk) {
     moveTo(key);
-    file.write(key, Chunk.LABEL, chunk);
+    file.write(key, Chunk.LABEL, 0, chunk);
   }
 
   private void moveTo(int key) {
@@ -46,7 +46,7 @@ final class TextFileWriter implements AutoCloseable {
 
   private void endBlock() {
     if (!block.isEmpty()) {
-      file.write(blockKey, Block.LABEL, block.finish());
+      file.write(blockKey, Block.LABEL, 0, block.finish());
       block = new BlockWriter();
     }
   }

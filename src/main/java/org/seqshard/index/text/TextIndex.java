@@ -4,16 +4,12 @@ import java.util.List;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.store.StoredFile;
 
-/** The TEXT files of a bin range, read as one. Thread-safe. */
+/** The TEXT files of a bin range, read as one. For one request, on one thread. */
 public final class TextIndex {
   private final List<PartFile> files;
-  private final int firstKey;
-  private final int endKey;
 
   public TextIndex(List<StoredFile> files) {
     this.files = PartFile.open(files);
-    this.firstKey = nextFamily(0);
-    this.endKey = this.files.stream().mapToInt(PartFile::endKey).max().orElse(0);
   }
 
   /** The least family key from this one up, or {@link Candidate#KEYS} if there is none. */
@@ -21,14 +17,13 @@ public final class TextIndex {
     return PartFile.nextKey(files, fromKey);
   }
 
-  /** The least family key. */
-  public int firstKey() {
-    return firstKey;
-  }
-
   /** One more than the greatest family key. */
   public int endKey() {
-    return endKey;
+    int end = 0;
+    for (PartFile file : files) {
+      end = Math.max(end, file.endKey());
+    }
+    return end;
   }
 
   /** Reads only the files' directories. Empty for a family that the range does not hold. */
