@@ -50,6 +50,7 @@ final class Draft {
       case SPLIT_RANGE -> RangeChanges.split(this, command.getSplitRange());
       case ADD_REPLICA -> RangeChanges.addReplica(this, command.getAddReplica());
       case DROP_REPLICA -> RangeChanges.dropReplica(this, command.getDropReplica());
+      case ASSIGN_GROUPS -> Assignments.assign(this, command.getAssignGroups());
       case PUT_USER -> Users.put(this, command.getPutUser(), millis);
       case REMOVE_USER -> Users.remove(this, command.getRemoveUser());
       case PIN_VERSION -> Retention.pin(this, command.getPinVersion());

@@ -60,9 +60,10 @@ final class Membership {
   }
 
   private static NodeRecord joined(NodeRecord node, @Nullable NodeRecord before, long index) {
-    var joined = node.toBuilder().setJoinedIndex(index).setSinceIndex(index);
+    var joined = node.toBuilder().setJoinedIndex(index).setSinceIndex(index).clearGroups();
     if (before != null) {
       joined.setDraining(before.getDraining()).setSinceIndex(before.getSinceIndex());
+      joined.addAllGroups(before.getGroupsList());
     }
     return joined.build();
   }

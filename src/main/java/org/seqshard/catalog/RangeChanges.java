@@ -59,6 +59,7 @@ final class RangeChanges {
           Range.newBuilder()
               .setId(id)
               .setKind(range.getKind())
+              .setGroup(range.getGroup())
               .setLow(range.getLow())
               .setHigh(range.getHigh())
               .addAllFiles(new LinkedHashSet<>(range.getFilesList()))
@@ -69,6 +70,7 @@ final class RangeChanges {
       ranges.sort(Ranges.ORDER);
       requireTiling(ranges);
       draft.layout = Layout.of(ranges);
+      Assignments.adoptNewGroups(draft, created);
     }
   }
 
@@ -87,31 +89,38 @@ final class RangeChanges {
         range.getId());
     draft.layout =
         Layout.of(draft.layout.all().stream().filter(r -> r.getId() != range.getId()).toList());
-    create(draft, parts);
+    create(
+        draft, parts.stream().map(p -> p.toBuilder().setGroup(range.getGroup()).build()).toList());
   }
 
   static void addReplica(Draft draft, AddReplica add) {
-    Range range = unchanged(draft, add.getRange(), add.getBasis());
     String node = add.getHolder().getNode();
     require(draft.isRunning(add.getHolder()), "%s has started again since.", node);
-    draft.putRange(withReplica(range, node, true));
+    Predicate<Range> held =
+        range ->
+            add.containsHoldings(range.getId())
+                && add.getHoldingsOrThrow(range.getId())
+                    == Ranges.fingerprint(range.getFilesList());
+    require(
+        draft.layout.all().stream().anyMatch(held),
+        "Ranges %s have other files now.",
+        add.getHoldingsMap().keySet());
+    draft.changeRanges(
+        range ->
+            held.test(range) && !range.getReplicasList().contains(node)
+                ? range.toBuilder().addReplicas(node).build()
+                : range);
   }
 
   static void dropReplica(Draft draft, DropReplica drop) {
-    Range after = withReplica(draft.range(drop.getRange()), drop.getNode(), false);
+    Range before = draft.range(drop.getRange());
+    Set<String> staying = new LinkedHashSet<>(before.getReplicasList());
+    drop.getNodesList().forEach(staying::remove);
+    Range after = before.toBuilder().clearReplicas().addAllReplicas(staying).build();
     if (!drop.getLost()) {
-      enoughCopies(draft, after.getId(), drop.getKeepersList(), after.getReplicasList()::contains);
+      enoughCopies(draft, after.getId(), drop.getKeepersList(), staying::contains);
     }
     draft.putRange(after);
-  }
-
-  static Range withReplica(Range range, String node, boolean holds) {
-    if (range.getReplicasList().contains(node) == holds) {
-      return range;
-    }
-    List<String> others = range.getReplicasList().stream().filter(n -> !n.equals(node)).toList();
-    var changed = range.toBuilder().clearReplicas().addAllReplicas(others);
-    return (holds ? changed.addReplicas(node) : changed).build();
   }
 
   private static Range unchanged(Draft draft, int id, long basis) {
@@ -123,7 +132,8 @@ final class RangeChanges {
   private static Range withFiles(Draft draft, Range range, List<FileRef> kept, RangeFiles added) {
     boolean allHaveKept =
         kept.isEmpty() || added.getBasis() == Ranges.fingerprint(range.getFilesList());
-    Predicate<String> hasKept = node -> allHaveKept || range.getReplicasList().contains(node);
+    Predicate<String> hasKept =
+        allHaveKept ? _ -> true : Set.copyOf(range.getReplicasList())::contains;
     Set<FileRef> files = new LinkedHashSet<>(kept);
     files.addAll(added.getFilesList());
     return range.toBuilder()

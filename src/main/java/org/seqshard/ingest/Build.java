@@ -61,7 +61,7 @@ final class Build {
 
   private List<Range> firstBinRanges() {
     // Staged sizes say little, as most of a cohort's text is shared. Ranges split as they grow.
-    int count = crew.firstRanges(0);
+    int count = crew.firstRanges(RangeKind.BIN_RANGE, 0);
     return crew.newRanges(
         RangeKind.BIN_RANGE,
         LongStream.rangeClosed(0, count)
@@ -113,7 +113,9 @@ final class Build {
         first
             ? crew.newRanges(
                 RangeKind.SUFFIX_RANGE,
-                shuffle.bounds(entries, crew.firstRanges(SuffixRuns.bytesFor(entries))))
+                shuffle.bounds(
+                    entries,
+                    crew.firstRanges(RangeKind.SUFFIX_RANGE, SuffixRuns.bytesFor(entries))))
             : parent.ranges(RangeKind.SUFFIX_RANGE);
     return shuffle.sort(crew.builders(ranges));
   }
@@ -122,7 +124,7 @@ final class Build {
   private CommitVersion copy(List<Made> made, boolean allNew) {
     try (Pin pin = tools.catalog().pin()) {
       CatalogState now = pin.state();
-      var copies = new Copies(now, new Crew(now, downFor));
+      var copies = new Copies(now, new Crew(now, downFor), id);
       for (Made one : made) {
         if (allNew) {
           copies.create(one);
@@ -130,7 +132,7 @@ final class Build {
           copies.extend(one);
         }
       }
-      return copies.make(dispatch, id);
+      return copies.make(dispatch);
     }
   }
 }

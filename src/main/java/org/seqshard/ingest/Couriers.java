@@ -27,6 +27,7 @@ record Couriers(NodeCalls calls, FileCopy copy) {
       case SAMPLE_SUFFIXES ->
           calls.call(node, stub -> stub.sampleSuffixes(order.getSampleSuffixes()));
       case MERGE_SUFFIXES -> calls.call(node, stub -> stub.mergeSuffixes(order.getMergeSuffixes()));
+      case SPREAD -> calls.call(node, stub -> stub.spread(order.getSpread()));
       case FETCH -> {
         NodeCalls.blaming(node, () -> copy.fetch(node, order.getFetch()));
         yield TaskResult.getDefaultInstance();

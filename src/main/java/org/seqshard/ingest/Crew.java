@@ -1,5 +1,6 @@
 package org.seqshard.ingest;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -9,10 +10,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.replica.Assigner;
+import org.seqshard.replica.Groups;
 import org.seqshard.replica.Placement;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.Range;
@@ -22,31 +27,37 @@ import org.seqshard.wire.RangeKind;
 final class Crew {
   private final CatalogState state;
   private final Placement placement;
+  private final Supplier<Assigner> assigner;
 
   Crew(CatalogState state, Function<String, Duration> downFor) {
     this.state = state;
     this.placement = Placement.of(state, downFor);
+    this.assigner = Suppliers.memoize(() -> new Assigner(placement));
   }
 
   /** How many ranges of a kind to start with, for files of about this size. */
-  int firstRanges(long bytes) {
+  int firstRanges(RangeKind kind, long bytes) {
     long bySize = 2 * bytes / state.settings().getRangeBytes();
-    return Math.toIntExact(Math.max(Placement.rangesFor(state.nodes().size()), bySize));
+    return Math.toIntExact(Math.max(Groups.leastRanges(kind, placement.members()), bySize));
   }
 
   /** The ranges between neighbouring bounds, with the nodes that are to hold them as replicas. */
   List<Range> newRanges(RangeKind kind, List<Bound> bounds) {
     List<Range> ranges = new ArrayList<>();
-    for (List<String> holders : placement.forNewRanges(kind, bounds.size() - 1)) {
+    for (int i = 1; i < bounds.size(); i++) {
       ranges.add(
           Range.newBuilder()
               .setKind(kind)
-              .setLow(bounds.get(ranges.size()))
-              .setHigh(bounds.get(ranges.size() + 1))
-              .addAllReplicas(holders)
+              .setLow(bounds.get(i - 1))
+              .setHigh(bounds.get(i))
               .build());
     }
-    return ranges;
+    return assigner.get().place(ranges);
+  }
+
+  /** How many of a range's holders a commit waits for, however slow they are. */
+  int enoughOf(int holders) {
+    return placement.enoughOf(holders);
   }
 
   /** The replicas that are up, and stand-ins if those are too few for a commit. */
@@ -68,11 +79,14 @@ final class Crew {
     Multiset<String> load = HashMultiset.create();
     Map<String, List<Range>> byBuilder = new LinkedHashMap<>();
     for (Range range : ranges) {
+      Set<String> replicas = Set.copyOf(range.getReplicasList());
+      // The lot keeps a range with one builder, whose code is warm and whose connections stand.
       String builder =
           Collections.min(
               holders(range),
-              Comparator.<String, Boolean>comparing(node -> !range.getReplicasList().contains(node))
-                  .thenComparingInt(load::count));
+              Comparator.<String, Boolean>comparing(node -> !replicas.contains(node))
+                  .thenComparingInt(load::count)
+                  .thenComparing(Placement.byLot(range.getId())));
       load.add(builder);
       byBuilder.computeIfAbsent(builder, _ -> new ArrayList<>()).add(range);
     }

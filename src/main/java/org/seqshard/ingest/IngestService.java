@@ -7,6 +7,7 @@ import org.seqshard.wire.IngestGrpc;
 import org.seqshard.wire.Orders;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
+import org.seqshard.wire.SpreadRequest;
 import org.seqshard.wire.SuffixSampleTask;
 import org.seqshard.wire.SuffixTask;
 import org.seqshard.wire.SweepResult;
@@ -74,6 +75,12 @@ final class IngestService extends IngestGrpc.IngestImplBase {
             TaskResults.newBuilder()
                 .addAllResults(couriers.deliver(orders.getOrdersList()))
                 .build());
+  }
+
+  @Override
+  public void spread(SpreadRequest request, StreamObserver<TaskResult> reply) {
+    Calls.answer(
+        reply, () -> TaskResult.newBuilder().setSpread(couriers.copy().spread(request)).build());
   }
 
   @Override

@@ -76,7 +76,7 @@ final class NodeCalls {
     return Optional.ofNullable(failure.details().get(CULPRIT)).map(Object::toString);
   }
 
-  private static SeqshardException blame(String node, SeqshardException failure) {
+  static SeqshardException blame(String node, SeqshardException failure) {
     Map<String, Object> details = new HashMap<>(failure.details());
     details.putIfAbsent(CULPRIT, node);
     return new SeqshardException(failure.code(), failure.getMessage(), details, failure);

@@ -19,6 +19,8 @@ import org.seqshard.wire.FetchReply;
 import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.FileTransferGrpc;
+import org.seqshard.wire.SpreadReply;
+import org.seqshard.wire.SpreadRequest;
 
 /** Gets files from the nodes that have them to a node that should. Thread-safe. */
 public final class FileCopy {
@@ -74,6 +76,14 @@ public final class FileCopy {
     }
   }
 
+  /**
+   * Has the nodes {@link #fetch} files from this one and from each other. A node that fails or lags
+   * is left out of the reply's holders. Throws only if this node lacks a file.
+   */
+  public SpreadReply spread(SpreadRequest request) {
+    return new Spread(self, request, this::fetch, System::nanoTime).run();
+  }
+
   /** Streams a file's bytes, unchecked. Where one source fails, the next carries on. */
   public void read(FileRef file, List<String> sources, Consumer<ByteBuffer> sink) {
     var delivered = new AtomicLong();
@@ -99,6 +109,9 @@ public final class FileCopy {
   }
 
   private void pull(FileRef file, List<String> sources, boolean background) {
+    if (store.holds(file)) {
+      return;
+    }
     Semaphore turn = background ? backgroundPulls : pulls;
     turn.acquireUninterruptibly();
     Lock lock = files.get(file.getName());

@@ -1,66 +1,63 @@
 package org.seqshard.replica;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.RangeKind;
 
-/** A node that may take replicas, and what a {@link Placement} has given it so far. */
+/** A node that may take replicas, and the teams that an {@link Assigner} has given it so far. */
 final class Host {
   final String name;
   final boolean up;
-
-  /** A node without a zone is a zone of its own. */
   final String zone;
 
-  private final int[] ranges = new int[2];
-  private final Set<Host> partners = new HashSet<>();
+  /** The hosts with which it has shared a group's needed copies. */
+  final Set<Host> partners = new HashSet<>();
+
+  private final List<Team> binTeams = new ArrayList<>();
+  private final List<Team> suffixTeams = new ArrayList<>();
 
   Host(NodeRecord node, boolean up) {
     this.name = node.getName();
     this.up = up;
-    this.zone = node.getZone().isEmpty() ? name : node.getZone();
+    this.zone = zoneOf(node);
   }
 
+  /** A node without a zone is a zone of its own. */
+  static String zoneOf(NodeRecord node) {
+    return node.getZone().isEmpty() ? node.getName() : node.getZone();
+  }
+
+  List<Team> teams(RangeKind kind) {
+    return kind == RangeKind.BIN_RANGE ? binTeams : suffixTeams;
+  }
+
+  /** Its teams, not counting a sole one that can spare it. */
   int load(RangeKind kind) {
-    return ranges[kind.getNumber()];
+    List<Team> teams = teams(kind);
+    return teams.size() == 1 && teams.getFirst().canSpare(this) ? 0 : teams.size();
   }
 
   int totalLoad() {
-    return ranges[0] + ranges[1];
+    return binTeams.size() + suffixTeams.size();
   }
 
-  /** Becomes one of a range's hosts. */
-  void join(List<Host> hosts, RangeKind kind) {
-    for (Host other : hosts) {
-      partners.add(other);
-      other.partners.add(this);
+  /** Joins a team, and leaves the one in which it was spare. */
+  void moveTo(Team team) {
+    if (load(team.kind) == 0) {
+      List.copyOf(teams(team.kind)).forEach(former -> former.remove(this));
     }
-    hosts.add(this);
-    ranges[kind.getNumber()]++;
+    team.add(this);
   }
 
-  void leave(List<Host> hosts, RangeKind kind) {
-    hosts.remove(this);
-    ranges[kind.getNumber()]--;
-  }
-
-  /** How many others of these are in its zone. */
-  int zoneMates(List<Host> hosts) {
-    int mates = 0;
-    for (Host other : hosts) {
-      mates += other != this && other.zone.equals(zone) ? 1 : 0;
-    }
-    return mates;
-  }
-
-  /** How many of these it has never shared a range with. */
-  int strangers(List<Host> hosts) {
-    int strangers = 0;
-    for (Host other : hosts) {
-      strangers += partners.contains(other) ? 0 : 1;
-    }
-    return strangers;
+  /** In the order that a NodeRecord has them. */
+  List<Integer> groups() {
+    return Stream.concat(binTeams.stream(), suffixTeams.stream())
+        .map(team -> team.group)
+        .sorted()
+        .toList();
   }
 }

@@ -16,12 +16,15 @@ import org.seqshard.catalog.Pin;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.BuildTurns;
+import org.seqshard.replica.Assigner;
 import org.seqshard.replica.FileCopy;
 import org.seqshard.replica.Placement;
 import org.seqshard.store.FileStore;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.Holder;
 import org.seqshard.wire.NewRange;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
@@ -88,13 +91,12 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
               .addAllSamples(manifest.getSamplesList())
               .setNextSampleId(manifest.getNextSampleId())
               .setNextGeneration(manifest.getNextGeneration());
-      Placement placement = Placement.of(state, catalog::downFor);
+      var assigner = new Assigner(Placement.of(state, catalog::downFor));
       for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
         List<Range> ranges =
             manifest.getRangesList().stream().filter(r -> r.getKind() == kind).toList();
-        List<List<String>> placed = placement.forNewRanges(kind, ranges.size());
-        for (int i = 0; i < ranges.size(); i++) {
-          restore.addRanges(receive(in, ranges.get(i), placed.get(i), state, turn.id()));
+        for (Range range : assigner.place(ranges)) {
+          restore.addRanges(receive(in, range, state, turn.id()));
         }
       }
       return catalog.submit(Command.newBuilder().setRestoreVersion(restore)).orThrow().version();
@@ -110,8 +112,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     }
   }
 
-  private NewRange receive(
-      InputStream in, Range range, List<String> nodes, CatalogState state, long build)
+  private NewRange receive(InputStream in, Range range, CatalogState state, long build)
       throws IOException {
     List<FileRef> files = range.getFilesList();
     for (FileRef file : files) {
@@ -119,16 +120,17 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       // Says so if the backup is in another format, where a fetch would only miss the file.
       var _ = store.open(file);
     }
-    List<String> self = List.of(catalog.self().getNode());
-    nodes.forEach(node -> copy.fetch(node, files, self, build));
+    var request = FetchRequest.newBuilder().addAllFiles(files).setClaim(build);
+    List<Holder> holders = new Holders(catalog, copy).ofNew(state, range, request);
     // This node's disk need not have room for the whole backup.
     files.forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), build));
     return NewRange.newBuilder()
         .setKind(range.getKind())
+        .setGroup(range.getGroup())
         .setLow(range.getLow())
         .setHigh(range.getHigh())
         .addAllFiles(files)
-        .addAllHolders(nodes.stream().map(state::holder).toList())
+        .addAllHolders(holders)
         .build();
   }
 }

@@ -81,7 +81,7 @@ final class CleanUp {
     for (Range range : survey.state().ranges()) {
       if (survey.holds(range)
           || survey.isThin(range)
-          || survey.placement().wanted(range).contains(survey.self())) {
+          || survey.placement().isWanted(range, survey.self())) {
         range.getFilesList().forEach(file -> needed.add(file.getName()));
       }
     }

@@ -2,32 +2,84 @@ package org.seqshard.upkeep;
 
 import java.util.List;
 import java.util.function.Function;
+import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
+import org.seqshard.catalog.Ranges;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.replica.FileCopy;
+import org.seqshard.replica.Placement;
+import org.seqshard.wire.AddReplica;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.SpreadReply;
+import org.seqshard.wire.SpreadRequest;
 
-/** Turns nodes into holders that a command can name. */
-record Holders(FileCopy copy) {
-  /**
-   * Has the nodes fetch the files, at the background rate. The command must carry the state's index
-   * as its claim.
-   */
+/**
+ * Turns nodes into holders that a command can name, by having them fetch files at the background
+ * rate. The command must carry the state's index as its claim.
+ */
+record Holders(Catalog catalog, FileCopy copy) {
+  /** All of the nodes. */
   List<Holder> of(CatalogState state, List<String> nodes, List<FileRef> files, List<String> from) {
-    var request =
-        FetchRequest.newBuilder()
-            .addAllFiles(files)
-            .addAllSources(from)
-            .setClaim(state.index())
-            .setBackground(true)
-            .build();
+    FetchRequest request = request(state, files).addAllSources(from).build();
     Function<String, Holder> hold =
         node -> {
           copy.fetch(node, request);
           return state.holder(node);
         };
     return InParallel.sideBySide(nodes, hold);
+  }
+
+  /** Enough of the range's replicas, for files that only this node has so far. */
+  List<Holder> ofNew(CatalogState state, Range range, List<FileRef> files) {
+    return ofNew(state, range, request(state, files));
+  }
+
+  /** The same, at the request's own rate and with its claim. */
+  List<Holder> ofNew(CatalogState state, Range range, FetchRequest.Builder fetch) {
+    var placement = Placement.of(state, catalog::downFor);
+    int enough = placement.enoughOf(range.getReplicasCount());
+    var request =
+        SpreadRequest.newBuilder()
+            .setFetch(fetch)
+            .addAllNodes(range.getReplicasList().stream().filter(placement::isUp).toList())
+            .setEnough(enough);
+    SpreadReply reply = copy.spread(request.build());
+    if (reply.getHoldersCount() < enough) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "Only %d of %d replicas took the new files. %s"
+              .formatted(
+                  reply.getHoldersCount(),
+                  range.getReplicasCount(),
+                  reply.getFailuresCount() == 0
+                      ? "The others are down."
+                      : reply.getFailures(0).getMessage()));
+    }
+    return reply.getHoldersList().stream().map(state::holder).toList();
+  }
+
+  /** Makes the node a replica of those of the ranges that still have the files of this state. */
+  void announce(CatalogState state, String node, List<Range> fetched) {
+    var add = AddReplica.newBuilder().setHolder(state.holder(node));
+    fetched.forEach(r -> add.putHoldings(r.getId(), Ranges.fingerprint(r.getFilesList())));
+    catalog.submit(Command.newBuilder().setAddReplica(add).setClaim(state.index())).orThrow();
+  }
+
+  /** Makes the node a replica of the range. */
+  void add(CatalogState state, String node, Range range, List<String> from) {
+    try (var _ = catalog.pin()) {
+      var _ = of(state, List.of(node), range.getFilesList(), from);
+      announce(state, node, List.of(range));
+    }
+  }
+
+  private static FetchRequest.Builder request(CatalogState state, List<FileRef> files) {
+    return FetchRequest.newBuilder().addAllFiles(files).setClaim(state.index()).setBackground(true);
   }
 }

@@ -20,8 +20,6 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
       List<FileRef> outputs =
           new Rewriter(store, begun).merge(inputs, range.getLow(), range.getHigh());
       CatalogState state = catalog.current();
-      List<String> replicas = still(state, range).getReplicasList();
-      List<String> self = List.of(catalog.self().getNode());
       var replace =
           ReplaceFiles.newBuilder()
               .addAllRemoved(inputs.stream().map(FileRef::getName).toList())
@@ -29,7 +27,7 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
                   RangeFiles.newBuilder()
                       .setRange(range.getId())
                       .addAllFiles(outputs)
-                      .addAllHolders(holders.of(state, replicas, outputs, self)));
+                      .addAllHolders(holders.ofNew(state, still(state, range), outputs)));
       catalog
           .submit(Command.newBuilder().setReplaceFiles(replace).setClaim(state.index()))
           .orThrow();

@@ -3,6 +3,7 @@ package org.seqshard.upkeep;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Ranges;
+import org.seqshard.replica.Groups;
 import org.seqshard.replica.Placement;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
@@ -54,7 +56,7 @@ final class Rewrites {
             .filter(range -> !tasks.isResting(range) && !isBeingCopied.test(range))
             .sorted(Comparator.comparingInt(Range::getFilesCount).reversed())
             .toList();
-    Set<Integer> tooLarge = tooLarge(survey.state());
+    Set<Integer> tooLarge = tooLarge(survey);
     for (Range range : own) {
       long fingerprint = Ranges.fingerprint(range.getFilesList());
       if (tooLarge.contains(range.getId())
@@ -86,23 +88,23 @@ final class Rewrites {
     return clock.instant().isBefore(quietFrom) ? MergePolicy.LOADING : MergePolicy.QUIET;
   }
 
-  /** Replicas take turns by range. New files would cost a replica that is down its place. */
+  /** Replicas draw lots by range. New files would cost a replica that is down its place. */
   private static boolean isOwn(Survey survey, Range range) {
-    List<String> live = survey.live(range).stream().sorted().toList();
-    return live.size() == range.getReplicasCount()
+    List<String> live = survey.live(range);
+    return live.size() >= survey.placement().enoughOf(range.getReplicasCount())
         && live.size() >= survey.state().settings().getMinCopies()
-        && live.get(range.getId() % live.size()).equals(survey.self());
+        && Collections.min(live, Placement.byLot(range.getId())).equals(survey.self());
   }
 
   /** The ranges over the limit, and the largest others while the nodes have too few to share. */
-  private static Set<Integer> tooLarge(CatalogState state) {
+  private static Set<Integer> tooLarge(Survey survey) {
+    CatalogState state = survey.state();
     long limit = state.settings().getRangeBytes();
-    int nodes = (int) state.nodes().values().stream().filter(node -> !node.getDraining()).count();
     Set<Integer> ids = new HashSet<>();
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       List<Range> ranges = state.ranges(kind);
       ranges.stream().filter(r -> Ranges.bytes(r) > limit).forEach(range -> ids.add(range.getId()));
-      int lacking = Placement.rangesFor(nodes) - ranges.size();
+      int lacking = Groups.leastRanges(kind, survey.placement().members()) - ranges.size();
       if (lacking > 0) {
         ranges.stream()
             .filter(range -> Ranges.bytes(range) > limit / SMALLEST_SPREAD_DIVISOR)

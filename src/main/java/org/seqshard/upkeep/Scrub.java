@@ -81,7 +81,7 @@ final class Scrub {
     } catch (SeqshardException e) {
       LOG.warn("This node is no longer a replica of range {}. {}", range.getId(), e.getMessage());
       var drop =
-          DropReplica.newBuilder().setRange(range.getId()).setNode(survey.self()).setLost(true);
+          DropReplica.newBuilder().setRange(range.getId()).addNodes(survey.self()).setLost(true);
       catalog.submit(Command.newBuilder().setDropReplica(drop)).orThrow();
     }
   }

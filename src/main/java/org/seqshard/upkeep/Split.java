@@ -101,13 +101,12 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
     }
 
     private Command.Builder copy(CatalogState state) {
-      List<String> replicas = Merge.still(state, original).getReplicasList();
-      List<String> self = List.of(catalog.self().getNode());
+      Range range = Merge.still(state, original);
       var split =
           SplitRange.newBuilder().setRange(original.getId()).setBasis(Ranges.fingerprint(done));
       for (NewRange.Builder part : parts) {
         split.addParts(
-            part.clone().addAllHolders(holders.of(state, replicas, part.getFilesList(), self)));
+            part.clone().addAllHolders(holders.ofNew(state, range, part.getFilesList())));
       }
       return Command.newBuilder().setSplitRange(split).setClaim(state.index());
     }

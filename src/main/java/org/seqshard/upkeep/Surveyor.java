@@ -1,10 +1,9 @@
 package org.seqshard.upkeep;
 
-import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
@@ -16,7 +15,7 @@ import org.seqshard.wire.NodeRecord;
 final class Surveyor {
   private final Catalog catalog;
   private @Nullable Survey last;
-  private Set<String> lost = Set.of();
+  private Map<String, Duration> lastAbsent = Map.of();
 
   Surveyor(Catalog catalog) {
     this.catalog = catalog;
@@ -30,18 +29,19 @@ final class Surveyor {
     if (record == null || record.getBoot() != self.getBoot() || !catalog.isUp(self.getNode())) {
       return Optional.empty();
     }
-    Map<String, Duration> downFor = Maps.toMap(state.nodes().keySet(), catalog::downFor);
-    Set<String> up = Set.copyOf(Maps.filterValues(downFor, Duration::isZero).keySet());
-    Set<String> lostNow =
-        Set.copyOf(
-            Maps.filterValues(downFor, down -> down.compareTo(Placement.LOST_AFTER) >= 0).keySet());
-    if (last == null
-        || last.state().index() != state.index()
-        || !last.up().equals(up)
-        || !lost.equals(lostNow)) {
-      var placement = Placement.of(state, node -> downFor.getOrDefault(node, Duration.ZERO));
-      last = new Survey(self.getNode(), state, up, placement);
-      lost = lostNow;
+    Map<String, Duration> absent = new HashMap<>();
+    for (String node : state.nodes().keySet()) {
+      Duration down = catalog.downFor(node);
+      if (!down.isZero()) {
+        // A placement tells only the lost from those that have just gone down.
+        boolean lost = down.compareTo(Placement.LOST_AFTER) >= 0;
+        absent.put(node, lost ? Placement.LOST_AFTER : Duration.ofNanos(1));
+      }
+    }
+    if (last == null || last.state().index() != state.index() || !absent.equals(lastAbsent)) {
+      var placement = Placement.of(state, node -> absent.getOrDefault(node, Duration.ZERO));
+      last = new Survey(self.getNode(), state, placement);
+      lastAbsent = absent;
     }
     return Optional.of(last);
   }

@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.seqshard.catalog.Catalog;
+import org.seqshard.catalog.Outcome;
 import org.seqshard.ingest.BuildTurns;
+import org.seqshard.replica.Assigner;
 import org.seqshard.replica.FileCopy;
 import org.seqshard.store.FileStore;
+import org.seqshard.wire.Command;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +25,12 @@ public final class Upkeep implements AutoCloseable {
   private static final Duration TIDY_EVERY = Duration.ofSeconds(2);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
 
+  private final Catalog catalog;
   private final Surveyor surveyor;
   private final List<Tasks> tasks;
   private final Repairs repairs;
+  private final CatchUp catchUp;
+  private final Surplus surplus;
   private final Rewrites rewrites;
   private final Scrub scrub;
   private final CleanUp cleanUp;
@@ -43,13 +49,17 @@ public final class Upkeep implements AutoCloseable {
       BuildTurns turns,
       Supplier<Map<Integer, Long>> busyNanos,
       InstantSource clock) {
-    var holders = new Holders(copy);
+    var holders = new Holders(catalog, copy);
     var copying = new Tasks(clock);
+    var fetching = new Tasks(clock);
     var rewriting = new Tasks(clock);
     var replacing = new Tasks(clock);
+    this.catalog = catalog;
     this.surveyor = new Surveyor(catalog);
-    this.tasks = List.of(copying, rewriting, replacing);
-    this.repairs = new Repairs(catalog, holders, new Heat(busyNanos, clock), copying);
+    this.tasks = List.of(copying, fetching, rewriting, replacing);
+    this.repairs = new Repairs(holders, copying);
+    this.catchUp = new CatchUp(catalog, store, holders, fetching);
+    this.surplus = new Surplus(catalog, holders, new Heat(busyNanos, clock), copying);
     this.rewrites =
         new Rewrites(
             new Merge(catalog, store, holders),
@@ -62,6 +72,7 @@ public final class Upkeep implements AutoCloseable {
   }
 
   public void start() {
+    repeat("assign", Thread.NORM_PRIORITY, LOOK_EVERY, this::assign);
     repeat("repair", Thread.NORM_PRIORITY, LOOK_EVERY, this::repair);
     // Merges and splits get the time that queries leave.
     repeat("rewrite", Thread.MIN_PRIORITY, LOOK_EVERY, this::rewrite);
@@ -73,9 +84,22 @@ public final class Upkeep implements AutoCloseable {
     return tasks.stream().flatMap(kind -> kind.describe().stream()).toList();
   }
 
-  /** This and the next two each take one step, and say whether another may be due at once. */
+  /** This and the next three each take one step, and say whether another may be due at once. */
+  boolean assign() {
+    return catalog.isLeader()
+        && surveyor
+            .survey()
+            .flatMap(survey -> new Assigner(survey.placement()).changes())
+            .map(changes -> catalog.submit(Command.newBuilder().setAssignGroups(changes)))
+            .filter(Outcome.Done.class::isInstance)
+            .isPresent();
+  }
+
   boolean repair() {
-    return surveyor.survey().map(repairs::step).orElse(false);
+    return surveyor
+        .survey()
+        .map(survey -> repairs.step(survey) || catchUp.step(survey) || surplus.step(survey))
+        .orElse(false);
   }
 
   boolean rewrite() {

@@ -157,13 +157,13 @@ class CatalogStateTest {
 
   @Test
   void moveNeverLeavesTooFewCopies() {
-    var drop = DropReplica.newBuilder().setRange(1).setNode("a").addAllKeepers(holders("b", "c"));
+    var drop = DropReplica.newBuilder().setRange(1).addNodes("a").addAllKeepers(holders("b", "c"));
     refused(Command.newBuilder().setDropReplica(drop));
-    var add = AddReplica.newBuilder().setRange(1).setHolder(state().holder("c"));
-    refused(Command.newBuilder().setAddReplica(add.setBasis(basis(2))));
-    done(Command.newBuilder().setAddReplica(add.setBasis(basis(1))));
+    var add = AddReplica.newBuilder().setHolder(state().holder("c"));
+    refused(Command.newBuilder().setAddReplica(add.putHoldings(1, basis(2))));
+    done(Command.newBuilder().setAddReplica(add.putHoldings(1, basis(1))));
     done(Command.newBuilder().setDropReplica(drop));
-    done(Command.newBuilder().setDropReplica(drop.setNode("b").setLost(true)));
+    done(Command.newBuilder().setDropReplica(drop.setNodes(0, "b").setLost(true)));
     assertEquals(List.of("c"), range(1).getReplicasList());
     refused(Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNode("c")));
   }

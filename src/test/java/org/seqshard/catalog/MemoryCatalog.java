@@ -64,7 +64,7 @@ public final class MemoryCatalog {
     return new Outcome.Done(state.index(), state.version());
   }
 
-  /** The catalog as this node sees it. The first node leads. */
+  /** The catalog as this node sees it. The first node that is up leads. */
   public Catalog at(String node) {
     return new View(node);
   }
@@ -127,7 +127,7 @@ public final class MemoryCatalog {
 
     @Override
     public boolean isLeader() {
-      return state().voters().getFirst().equals(node);
+      return state().nodes().keySet().stream().filter(this::isUp).limit(1).anyMatch(node::equals);
     }
 
     @Override

@@ -56,7 +56,7 @@ class CrashTest {
       test.load();
     }
     if (work == Work.MOVE || work == Work.DROP) {
-      test.drain(0, true);
+      test.drain(2, true);
     }
     if (work == Work.DROP) {
       var plain = test.submit;
@@ -139,7 +139,11 @@ class CrashTest {
           };
       test.step(work.step);
       test.submit = plain;
-      test.drain(0, false);
+      if (work == Work.MOVE) {
+        test.drain(2, false);
+        test.drain(delayed.getFirst().getAddReplica().getHolder().getNode(), true);
+        test.assign();
+      }
 
       test.tidyForLong();
 

@@ -76,7 +76,11 @@ final class SteppedCluster implements AutoCloseable {
   }
 
   void drain(int node, boolean draining) {
-    var drain = DrainNode.newBuilder().setNode(node(node).name).setDraining(draining);
+    drain(node(node).name, draining);
+  }
+
+  void drain(String node, boolean draining) {
+    var drain = DrainNode.newBuilder().setNode(node).setDraining(draining);
     cluster.catalog.submit(Command.newBuilder().setDrainNode(drain)).orThrow();
   }
 
@@ -107,8 +111,17 @@ final class SteppedCluster implements AutoCloseable {
                 : method.invoke(real, arguments));
   }
 
+  /** Planning is no step of the work under test, so it has the catalog as it is. */
+  void assign() {
+    var hooked = submit;
+    submit = (_, command) -> cluster.catalog.submit(command);
+    cluster.live().forEach(node -> upkeep(node).assign());
+    submit = hooked;
+  }
+
   /** Has one node take one step, if any has one to take. */
   boolean step(Predicate<Upkeep> step) {
+    assign();
     boolean taken = cluster.live().stream().map(this::upkeep).anyMatch(step);
     assertReplicasAreWhole();
     return taken;

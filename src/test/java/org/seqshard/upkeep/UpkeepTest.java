@@ -11,7 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.catalog.Outcome;
@@ -24,6 +28,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
 
 class UpkeepTest {
   private static final long LARGE = 1 << 30;
@@ -82,14 +87,57 @@ class UpkeepTest {
       test.settle();
 
       test.assertSound();
-      assertTrue(test.state().ranges().stream().allMatch(r -> r.getReplicasCount() == 3));
+      for (Range range : test.state().ranges()) {
+        assertEquals(range.getKind() == RangeKind.BIN_RANGE ? 3 : 4, range.getReplicasCount());
+      }
       assertEquals(List.of(), test.rangesOf(lost));
 
       Node back = lost.restart();
       test.settle();
 
       test.assertSound();
-      assertEquals(test.state().ranges().size() * 3 / 5, test.rangesOf(back).size());
+      int bins = test.state().ranges(RangeKind.BIN_RANGE).size();
+      int suffixes = test.state().ranges(RangeKind.SUFFIX_RANGE).size();
+      assertEquals(bins * 3 / 5 + suffixes, test.rangesOf(back).size());
+    }
+  }
+
+  @Test
+  void replicaThatMissesALoadFetchesOnlyItsFilesAndReturnsInOneEntry() {
+    try (var test = new SteppedCluster(folder, 6, LARGE)) {
+      test.load();
+      Node absent = test.node(5);
+      List<Range> before = test.rangesOf(absent);
+      test.cluster.catalog.setDownFor(absent.name, Duration.ofSeconds(5));
+      test.load();
+      test.cluster.catalog.setDownFor(absent.name, Duration.ZERO);
+      int files = absent.store.names().size();
+      long index = test.state().index();
+      var chunks = new AtomicInteger();
+      test.cluster.beforeCall = call -> chunks.addAndGet(call.caller() == absent ? 1 : 0);
+
+      assertTrue(test.upkeep(absent).repair());
+
+      assertEquals(before.size(), test.rangesOf(absent).size());
+      assertEquals(index + 1, test.state().index());
+      assertEquals(absent.store.names().size() - files, chunks.get());
+    }
+  }
+
+  @Test
+  void growingSuffixArrayIsHalvedIntoGroupsThatNodesHoldWhole() {
+    try (var test = new SteppedCluster(folder, 7, 6_000)) {
+      test.load();
+      test.load();
+      test.settle();
+
+      test.assertSound();
+      Map<Integer, Set<String>> byGroup = new HashMap<>();
+      for (Range range : test.state().ranges(RangeKind.SUFFIX_RANGE)) {
+        Set<String> replicas = Set.copyOf(range.getReplicasList());
+        assertEquals(replicas, byGroup.computeIfAbsent(range.getGroup(), _ -> replicas));
+      }
+      assertTrue(byGroup.size() > 1);
     }
   }
 
