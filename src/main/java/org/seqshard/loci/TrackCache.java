@@ -93,7 +93,7 @@ final class TrackCache implements AutoCloseable {
   }
 
   private static long gap(Row a, Region b) {
-    return Math.max(0, Math.max(a.start - b.end(), b.start() - a.end));
+    return FitWindow.gap(a.start, a.end, b.start(), b.end());
   }
 
   private Row row(Locus locus) {

@@ -46,6 +46,11 @@ public final class FitWindow {
     return relation == Fit.Relation.NEAR ? Math.clamp(distance, 0, FAR) : 0;
   }
 
+  /** The gap between two loci, which is 0 if they touch or overlap. */
+  public static long gap(long startA, long endA, long startB, long endB) {
+    return Math.max(0, Math.max(startA - endB, startB - endA));
+  }
+
   private int partnerStrands(Strand strand) {
     if (rule == Fit.Strands.ANY) {
       return EVERY_STRAND;

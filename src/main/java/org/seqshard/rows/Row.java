@@ -20,11 +20,12 @@ public class Row {
   public Strand strand = Strand.NONE;
   public int motif;
   public int mismatches;
+  public long distance;
 
   /** Whether {@link #number} gives the field, rather than {@link #value}. */
   public static boolean isNumber(Field field) {
     return switch (field) {
-      case SAMPLE, MOTIF, CHROM_START, CHROM_END, LENGTH, MISMATCHES -> true;
+      case SAMPLE, MOTIF, CHROM_START, CHROM_END, LENGTH, MISMATCHES, DISTANCE -> true;
       default -> false;
     };
   }
@@ -37,6 +38,7 @@ public class Row {
       case CHROM_END -> end;
       case LENGTH -> end - start;
       case MISMATCHES -> mismatches;
+      case DISTANCE -> distance;
       default -> throw missing(field);
     };
   }

@@ -1,12 +1,18 @@
 package org.seqshard.loci;
 
+import static java.util.Comparator.naturalOrder;
+import static java.util.Comparator.nullsFirst;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.seqshard.common.Region;
 import org.seqshard.common.Strand;
 import org.seqshard.loci.RandomCohort.Sample;
@@ -14,25 +20,29 @@ import org.seqshard.plan.Dataset;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.Join;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
 
 /** A scan's rows by its definition, with nested loops. */
 final class BruteForce {
+  private static final Region NO_REGION =
+      new Region("", 0, 0, Strand.NONE, null, null, null, Map.of());
+
   private BruteForce() {}
 
-  /** The label is a region's track or a hit's motif. */
-  private record Item(Sample sample, String label, long mismatches, Region region) {
+  /** The label is a region's track or a hit's motif; the number its distance or mismatches. */
+  private record Item(Sample sample, String label, long number, Region region) {
     Object get(Field field) {
       return switch (field) {
         case SAMPLE -> sample.name();
         case MOTIF, TRACK -> label;
         case CHROM -> region.chrom();
-        case CHROM_START -> region.start();
-        case CHROM_END -> region.end();
+        case CHROM_START -> number < 0 ? number : region.start();
+        case CHROM_END -> number < 0 ? number : region.end();
         case LENGTH -> region.end() - region.start();
         case STRAND -> region.strand().symbol();
-        case MISMATCHES -> mismatches;
+        case MISMATCHES, DISTANCE -> number;
         case NAME -> region.name();
         case SCORE -> region.score();
         case TYPE -> region.type();
@@ -58,19 +68,39 @@ final class BruteForce {
       }
       List<Item> rights = items(sample, scan.getJoin().getRight());
       for (Item a : items(sample, scan.getLeft())) {
-        for (Item b : scan.hasJoin() ? rights : List.of(a)) {
-          if (!scan.hasJoin() || fits(a.region, scan.getJoin().getFit(), b.region)) {
-            List<Object> row = new ArrayList<>();
-            scan.getOutputsList().forEach(o -> row.add((o.getRight() ? b : a).get(o.getField())));
-            rows.add(row);
-            add(groups.computeIfAbsent(row, _ -> new Group()), a, b, !scan.hasJoin());
-          }
+        for (Item b : scan.hasJoin() ? partners(a, rights, scan.getJoin()) : List.of(a)) {
+          List<Object> row = new ArrayList<>();
+          scan.getOutputsList().forEach(o -> row.add((o.getRight() ? b : a).get(o.getField())));
+          rows.add(row);
+          add(groups.computeIfAbsent(row, _ -> new Group()), a, b, !scan.hasJoin());
         }
       }
     }
     return scan.getMeasuresCount() == 0
         ? rows
         : groups.entrySet().stream().map(e -> measured(e.getKey(), e.getValue(), scan)).toList();
+  }
+
+  private static List<Item> partners(Item a, List<Item> rights, Join join) {
+    List<Item> fitting =
+        rights.stream().filter(b -> fits(a.region, join.getFit(), b.region)).toList();
+    if (!join.getNearest()) {
+      return fitting;
+    }
+    return List.of(
+        nearest(a.region, fitting.stream().map(Item::region))
+            .map(b -> new Item(a.sample, "", gap(a.region, b), b))
+            .orElse(new Item(a.sample, "", -1, NO_REGION)));
+  }
+
+  static Optional<Region> nearest(Region a, Stream<Region> regions) {
+    return regions.min(
+        Comparator.<Region>comparingLong(b -> gap(a, b))
+            .thenComparingLong(Region::start)
+            .thenComparingLong(Region::end)
+            .thenComparing(Region::strand)
+            .thenComparing(Region::name, nullsFirst(naturalOrder()))
+            .thenComparing(Region::type, nullsFirst(naturalOrder())));
   }
 
   private static void add(Group group, Item a, Item b, boolean cover) {

@@ -1,7 +1,5 @@
 package org.seqshard.loci;
 
-import static java.util.Comparator.naturalOrder;
-import static java.util.Comparator.nullsFirst;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -37,13 +34,6 @@ import org.seqshard.wire.Fit;
 import org.seqshard.wire.Scan;
 
 class LociTest {
-  private static final Comparator<Region> TIES =
-      Comparator.comparingLong(Region::start)
-          .thenComparingLong(Region::end)
-          .thenComparing(Region::strand)
-          .thenComparing(Region::name, nullsFirst(naturalOrder()))
-          .thenComparing(Region::type, nullsFirst(naturalOrder()));
-
   @TempDir Path folder;
   private final Cancellation cancellation = new Cancellation();
 
@@ -92,11 +82,7 @@ class LociTest {
               regions.stream().anyMatch(b -> BruteForce.fits(a, fit, b)),
               loci.someFits(locus, track, fit));
           assertEquals(
-              regions.stream()
-                  .filter(b -> BruteForce.fits(a, anywhere, b))
-                  .min(
-                      Comparator.<Region>comparingLong(b -> BruteForce.gap(a, b))
-                          .thenComparing(TIES))
+              BruteForce.nearest(a, regions.stream().filter(b -> BruteForce.fits(a, anywhere, b)))
                   .map(LociTest::identity),
               loci.nearest(locus, track, fit.getStrands()).map(LociTest::identity));
         }

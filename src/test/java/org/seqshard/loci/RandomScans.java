@@ -9,6 +9,7 @@ import org.seqshard.plan.Dataset;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.Join;
 import org.seqshard.wire.Measure;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
@@ -16,21 +17,31 @@ import org.seqshard.wire.Source;
 /** Scans of every shape, with distances on either side of the halo. */
 record RandomScans(RandomCohort cohort, Random random) {
 
+  private static final List<Field> OF_NEAREST =
+      List.of(Field.CHROM_START, Field.CHROM_END, Field.NAME, Field.DISTANCE);
+
   Scan next() {
     var scan = Scan.newBuilder().setSamples(samples()).setLeft(source());
-    if (random.nextBoolean()) {
+    boolean nearest = random.nextInt(6) == 0;
+    if (nearest) {
+      Join.Builder join = scan.getJoinBuilder().setNearest(true).setFit(fit());
+      join.getFitBuilder().setRelation(Fit.Relation.NEAR).setDistance(Long.MAX_VALUE);
+      join.getRightBuilder().getRegionsBuilder().addTracks(pick(RandomCohort.TRACKS));
+    } else if (random.nextBoolean()) {
       scan.getJoinBuilder().setRight(source()).setFit(fit());
     }
     boolean grouped = random.nextBoolean();
     for (int count = random.nextInt(grouped ? 3 : 9); count > 0; count--) {
       boolean right = scan.hasJoin() && random.nextBoolean();
       Source source = right ? scan.getJoin().getRight() : scan.getLeft();
-      scan.addOutputsBuilder().setRight(right).setField(pick(fields(source)));
+      scan.addOutputsBuilder()
+          .setRight(right)
+          .setField(pick(nearest && right ? OF_NEAREST : fields(source)));
     }
     List<Measure> measures = new ArrayList<>(List.of(Measure.COUNT, Measure.SUM_LEFT_LENGTH));
-    if (scan.hasJoin()) {
+    if (scan.hasJoin() && !nearest) {
       measures.add(Measure.SUM_OVERLAP_LENGTH);
-    } else if (scan.getLeft().hasRegions()) {
+    } else if (!scan.hasJoin() && scan.getLeft().hasRegions()) {
       measures.add(Measure.COVERED_BASES);
     }
     for (int count = grouped ? 1 + random.nextInt(2) : 0; count > 0; count--) {

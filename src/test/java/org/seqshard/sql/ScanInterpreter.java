@@ -25,6 +25,7 @@ import org.seqshard.table.TextTable;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.Join;
 import org.seqshard.wire.Measure;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
@@ -92,6 +93,11 @@ final class ScanInterpreter implements LocusEngine {
   }
 
   private List<Pair> pairs(Scan scan) {
+    if (scan.getJoin().getNearest()) {
+      return rows(scan, scan.getLeft()).stream()
+          .map(left -> new Pair(left, nearest(locus(left), scan.getJoin())))
+          .toList();
+    }
     List<Map<Field, Object>> rights =
         scan.hasJoin() ? rows(scan, scan.getJoin().getRight()) : List.of(Map.of());
     List<Pair> pairs = new ArrayList<>();
@@ -103,6 +109,19 @@ final class ScanInterpreter implements LocusEngine {
       }
     }
     return pairs;
+  }
+
+  private Map<Field, Object> nearest(Locus a, Join join) {
+    Optional<Region> b =
+        reference.nearest(a, join.getRight().getRegions().getTracks(0), join.getFit().getStrands());
+    Map<Field, Object> row = new HashMap<>();
+    row.put(Field.CHROM_START, b.map(Region::start).orElse(-1L));
+    row.put(Field.CHROM_END, b.map(Region::end).orElse(-1L));
+    row.put(Field.NAME, b.map(Region::name).orElse(null));
+    row.put(
+        Field.DISTANCE,
+        b.map(r -> Math.max(0, Math.max(a.start() - r.end(), r.start() - a.end()))).orElse(-1L));
+    return row;
   }
 
   private List<Map<Field, Object>> rows(Scan scan, Source source) {
@@ -228,6 +247,7 @@ final class ScanInterpreter implements LocusEngine {
 
   @Override
   public Optional<Region> nearest(Locus a, String track, Fit.Strands strands) {
+    rowByRowCalls++;
     return reference.nearest(a, track, strands);
   }
 }

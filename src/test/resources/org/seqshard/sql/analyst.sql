@@ -63,6 +63,12 @@ SELECT count(*) FROM matches m JOIN regions g ON inside(m.locus, g.locus) WHERE 
 SELECT count(*) FROM matches a JOIN matches b ON a.motif = b.motif AND near(a.locus, b.locus, 50) WHERE a.motif = 'ACG'
 
 -- Nearest, lengths and coverage
+SELECT locus, nearest(locus, 'peak', 'same'), nearest_name(locus, 'peak', 'same'), distance(locus, 'peak', 'same') FROM regions WHERE track = 'gene'
+SELECT nearest(locus, 'peak'), count(*), avg(distance(locus, 'peak')) FROM regions WHERE track = 'gene' GROUP BY 1
+SELECT nearest_name(locus, 'gene'), distance(locus, 'gene'), count(*), covered_bases(locus) FROM regions WHERE track = 'peak' GROUP BY 1, 2
+SELECT sample, locus FROM regions WHERE distance(locus, 'peak') >= 20 AND NOT 60 <= distance(locus, 'peak')
+SELECT sample, locus FROM matches WHERE motif = 'ACGT' AND (distance(locus, 'gene', 'same') = 0 OR distance(locus, 'peak') > 30 OR distance(locus, 'promoter') IN (1, 2, 3))
+SELECT sample, locus FROM regions WHERE NOT distance(locus, 'peak') > 5 AND distance(locus, 'gene') <> 0 AND distance(locus, 'promoter') < 90.5
 SELECT locus, nearest(locus, 'gene'), nearest_name(locus, 'gene', 'same'), distance(locus, 'peak') FROM matches WHERE motif = 'ACGT'
 SELECT m.locus, g.attributes['biotype'] FROM matches m JOIN regions g ON g.locus = nearest(m.locus, 'gene') WHERE m.motif = 'ACGT' AND g.track = 'gene'
 SELECT sample, track, covered_bases(locus), sum(chrom_end - chrom_start), count(*) FROM regions GROUP BY sample, track

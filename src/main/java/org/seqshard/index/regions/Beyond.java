@@ -1,90 +1,92 @@
 package org.seqshard.index.regions;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.rows.FitWindow;
+import org.seqshard.spill.ByteReader;
+import org.seqshard.spill.ByteWriter;
 
 /**
- * Sums up a track's regions that lie past a bin's halo, by four numbers a strand: the highest end
- * and start of those before it, and the lowest start and end of those after it.
+ * What a list says of the track's regions that lie past its bin's halo. For each strand, it has the
+ * nearest region on either side, the highest start before the halo and the lowest end after it.
  *
  * <p>A locus that touches the halo already reaches towards every such region, so whether one fits
  * depends only on how far the locus extends. That makes a track test exact in a single bin for a
  * locus of any length, at any distance.
+ *
+ * @param names of the nearest regions, by {@link #slot}
  */
-final class Beyond {
+record Beyond(long[] numbers, byte[] @Nullable [] names) {
   static final int STRANDS = Strand.values().length;
 
   // For each strand, as stored. A gap is from the halo's edge, and 0 means that there is no region.
-  private static final int GAP_BEFORE = 0;
-  private static final int LAST_START_TO_LAST_END = 1;
-  private static final int GAP_AFTER = 2;
-  private static final int FIRST_START_TO_FIRST_END = 3;
-  private static final int PER_STRAND = 4;
+  // The nearest region mostly has the highest start, or lowest end, so its excess packs to nothing.
+  static final int GAP_BEFORE = 0;
+  static final int LAST_START_TO_LAST_END = 1;
+  static final int NEAREST_START_TO_LAST_START = 2;
+  static final int GAP_AFTER = 3;
+  static final int FIRST_START_TO_FIRST_END = 4;
+  static final int FIRST_END_TO_NEAREST_END = 5;
+  static final int PER_STRAND = 6;
+
   static final int NUMBERS = STRANDS * PER_STRAND;
+  static final int NAMES = STRANDS * 2;
 
-  private static final int LAST_END = 0;
-  private static final int LAST_START = 1;
-  private static final int FIRST_START = 2;
-  private static final int FIRST_END = 3;
+  /** A block stores the numbers, and then the names' places in its pool. */
+  static final int COLUMNS = NUMBERS + NAMES;
 
-  /** For each bin and strand. The lowest are negated, so that every merge takes a maximum. */
-  private final long[] extremes;
+  static final Beyond NOTHING = new Beyond(new long[NUMBERS], new byte[NAMES][]);
 
-  private final int bins;
-
-  /** Gathers the numbers for the bins of one contig, counted in order of position. */
-  Beyond(int bins) {
-    this.bins = bins;
-    this.extremes = new long[bins * NUMBERS];
-    Arrays.fill(extremes, -FitWindow.FAR);
+  /** Is shown regions past a halo. */
+  interface Visitor {
+    void visit(long start, long end, int strand, long nameAt);
   }
 
-  /** Notes a region that is copied into the bins from first to last. */
-  void add(StoredRegion region, int first, int last) {
-    int strand = region.strand() * PER_STRAND;
-    if (last + 1 < bins) {
-      raise((last + 1) * NUMBERS + strand + LAST_END, region.end());
-      raise((last + 1) * NUMBERS + strand + LAST_START, region.start());
+  static int slot(int strand, boolean after) {
+    return 2 * strand + (after ? 1 : 0);
+  }
+
+  void writeTo(ByteWriter out) {
+    for (long number : numbers) {
+      out.number(number);
     }
-    if (first > 0) {
-      raise((first - 1) * NUMBERS + strand + FIRST_START, -region.start());
-      raise((first - 1) * NUMBERS + strand + FIRST_END, -region.end());
+    for (byte[] name : names) {
+      out.blob(name);
     }
   }
 
-  /** Passes what each bin knows on to the bins further away. Call it after the last add. */
-  void spread() {
-    for (int at = NUMBERS; at < extremes.length; at += PER_STRAND) {
-      raise(at + LAST_END, extremes[at - NUMBERS + LAST_END]);
-      raise(at + LAST_START, extremes[at - NUMBERS + LAST_START]);
-    }
-    for (int at = extremes.length - NUMBERS - PER_STRAND; at >= 0; at -= PER_STRAND) {
-      raise(at + FIRST_START, extremes[at + NUMBERS + FIRST_START]);
-      raise(at + FIRST_END, extremes[at + NUMBERS + FIRST_END]);
-    }
+  static Beyond read(ByteReader in) {
+    var beyond = new Beyond(new long[NUMBERS], new byte[NAMES][]);
+    Arrays.setAll(beyond.numbers, _ -> in.number());
+    Arrays.setAll(beyond.names, _ -> in.blob());
+    return beyond;
   }
 
-  private void raise(int at, long value) {
-    extremes[at] = Math.max(extremes[at], value);
+  static Beyond of(RegionList list) {
+    var beyond = new Beyond(new long[NUMBERS], new byte[NAMES][]);
+    Arrays.setAll(beyond.numbers, list::beyond);
+    Arrays.setAll(beyond.names, slot -> list.block().pool.blob(list.beyond(NUMBERS + slot)));
+    return beyond;
   }
 
-  /** The numbers to store for a bin whose halo runs from haloStart to haloEnd, both included. */
-  long[] numbers(int bin, long haloStart, long haloEnd) {
-    long[] numbers = new long[NUMBERS];
-    for (int to = 0; to < NUMBERS; to += PER_STRAND) {
-      int at = bin * NUMBERS + to;
-      if (extremes[at + LAST_END] != -FitWindow.FAR) {
-        numbers[to + GAP_BEFORE] = haloStart - extremes[at + LAST_END];
-        numbers[to + LAST_START_TO_LAST_END] = extremes[at + LAST_END] - extremes[at + LAST_START];
-      }
-      if (extremes[at + FIRST_START] != -FitWindow.FAR) {
-        numbers[to + GAP_AFTER] = -extremes[at + FIRST_START] - haloEnd;
-        numbers[to + FIRST_START_TO_FIRST_END] =
-            extremes[at + FIRST_START] - extremes[at + FIRST_END];
-      }
+  /** Shows the strand's nearest region on each side of the list's halo, where there is one. */
+  static void visitNearest(RegionList list, int strand, Visitor visitor) {
+    int at = strand * PER_STRAND;
+    long gap = list.beyond(at + GAP_BEFORE);
+    if (gap > 0) {
+      long end = list.haloStart() - gap;
+      long lastStart = end - list.beyond(at + LAST_START_TO_LAST_END);
+      long start = lastStart - list.beyond(at + NEAREST_START_TO_LAST_START);
+      visitor.visit(start, end, strand, list.beyond(NUMBERS + slot(strand, false)));
     }
-    return numbers;
+    gap = list.beyond(at + GAP_AFTER);
+    if (gap > 0) {
+      long start = list.haloEnd() + gap;
+      long firstEnd = start + list.beyond(at + FIRST_START_TO_FIRST_END);
+      long end = firstEnd + list.beyond(at + FIRST_END_TO_NEAREST_END);
+      visitor.visit(start, end, strand, list.beyond(NUMBERS + slot(strand, true)));
+    }
   }
 
   /** Whether a region past the list's halo fits. The window's locus must touch the halo. */

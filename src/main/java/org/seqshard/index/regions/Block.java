@@ -122,7 +122,7 @@ final class Block {
 
   long beyond(int number, int list) {
     if (beyond == null) {
-      beyond = table(beyondAt, headAt, Beyond.NUMBERS, lists);
+      beyond = table(beyondAt, headAt, Beyond.COLUMNS, lists);
     }
     return beyond[number].get(list);
   }

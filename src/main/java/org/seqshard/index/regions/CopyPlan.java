@@ -19,6 +19,9 @@ final class CopyPlan {
   /** A list's coordinates are in the heap while its block is written, at 56 bytes a region. */
   static final int MAX_REGIONS_PER_BIN = 1_000_000;
 
+  /** A name is held, and stored, for every bin to which its region is the nearest. */
+  private static final long MAX_NEIGHBOUR_NAME_BYTES = 1 << 27;
+
   private final List<Bin> bins;
   private final int halo;
   private final long[] starts;
@@ -29,7 +32,8 @@ final class CopyPlan {
 
   private final int[] binsOfContig;
   private final BitSet binsWithLists = new BitSet();
-  private final IntObjectHashMap<Beyond> beyonds = new IntObjectHashMap<>();
+  private final IntObjectHashMap<BeyondBuilder> beyonds = new IntObjectHashMap<>();
+  private long neighbourNameBytes;
 
   CopyPlan(List<Bin> unordered, int halo) {
     this.bins =
@@ -62,7 +66,7 @@ final class CopyPlan {
     if (!binsWithLists.get(contig)) {
       binsWithLists.set(contig, contig + count);
       if (count > 1) {
-        beyonds.put(contig, new Beyond(count));
+        beyonds.put(contig, new BeyondBuilder(count, this::holdNames));
       }
     }
     int first = binAt(contig, region.start() - halo);
@@ -79,6 +83,17 @@ final class CopyPlan {
       beyonds.get(contig).add(region, first - contig, last - contig);
     }
     return bins.subList(first, last + 1);
+  }
+
+  private void holdNames(long bytes) {
+    neighbourNameBytes += bytes;
+    if (neighbourNameBytes > MAX_NEIGHBOUR_NAME_BYTES) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          ("The track's names are too long. Each bin of the genome keeps those of its nearest"
+                  + " regions, which may take %,d bytes in all. Shorten the names.")
+              .formatted(MAX_NEIGHBOUR_NAME_BYTES));
+    }
   }
 
   private int binAt(int contig, long position) {
@@ -106,13 +121,13 @@ final class CopyPlan {
     return new ListHead.Place(bin.chrom(), bin.start(), end, halo);
   }
 
-  long[] beyond(Bin bin) {
+  Beyond beyond(Bin bin) {
     int contig = contigs.get(bin.chrom());
     return binsOfContig[contig] == 1
-        ? new long[Beyond.NUMBERS]
+        ? Beyond.NOTHING
         : beyonds
             .get(contig)
-            .numbers(
+            .of(
                 binAt(contig, bin.start()) - contig,
                 bin.start() - halo,
                 place(bin).end() - 1 + halo);

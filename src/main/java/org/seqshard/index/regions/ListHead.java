@@ -4,12 +4,8 @@ import java.util.Comparator;
 import org.seqshard.spill.ByteReader;
 import org.seqshard.spill.ByteWriter;
 
-/**
- * All of a list but its regions, on its way into a file.
- *
- * @param beyond the numbers of {@link Beyond}
- */
-record ListHead(Key key, Place place, long[] beyond, int size) {
+/** All of a list but its regions, on its way into a file. */
+record ListHead(Key key, Place place, Beyond beyond, int size) {
 
   /** Names a list, and orders the lists of a file. */
   record Key(int family, String track, int sample, int generation, int ordinal) {

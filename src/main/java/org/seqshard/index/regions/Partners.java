@@ -1,63 +1,14 @@
 package org.seqshard.index.regions;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.FitWindow;
 import org.seqshard.rows.Row;
-import org.seqshard.rows.RowFilter;
 
-/** The regions that fit a row, among those within the halo of its bin. For one thread. */
-public final class Partners {
-  private final TrackLists[] tracks;
-  private final RowFilter filter;
-  private final FitWindow window;
-  private final RegionRow[] partners;
-  private Row left = new Row();
-  private int nextTrack;
-  private @Nullable RegionList list;
-  private int nextRegion;
-
-  Partners(List<TrackLists> tracks, RowFilter filter, FitWindow window) {
-    this.tracks = tracks.toArray(TrackLists[]::new);
-    this.partners = tracks.stream().map(RegionRow::new).toArray(RegionRow[]::new);
-    this.filter = filter;
-    this.window = window;
-  }
-
+/** The regions with which a join pairs a row, looked up in the row's bin. For one thread. */
+public sealed interface Partners permits FittingRegions, NearestRegion {
   /** Starts on a row, which must stay as it is while {@link #next} is called. */
-  public void find(Row row) {
-    left = row;
-    window.aim(row.start, row.end, row.strand);
-    nextTrack = 0;
-    list = null;
-  }
+  void find(Row row);
 
-  public boolean next() {
-    while (true) {
-      if (list != null) {
-        int region = list.nextFit(nextRegion, window);
-        if (region >= 0) {
-          nextRegion = region + 1;
-          RegionRow partner = partners[nextTrack - 1];
-          partner.family = left.family;
-          partner.sample = left.sample;
-          partner.ordinal = left.ordinal;
-          partner.moveTo(region, list.start(region), list.end(region));
-          if (filter.test(partner)) {
-            return true;
-          }
-          continue;
-        }
-      }
-      if (nextTrack == tracks.length) {
-        return false;
-      }
-      list = tracks[nextTrack++].of(left);
-      nextRegion = list == null ? 0 : list.firstCandidate(window);
-    }
-  }
+  /** Moves to the next partner; false at the end. */
+  boolean next();
 
-  public Row row() {
-    return partners[nextTrack - 1];
-  }
+  Row row();
 }

@@ -1,6 +1,5 @@
 package org.seqshard.index.regions;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.rows.FitWindow;
 import org.seqshard.spill.Bisect;
@@ -105,8 +104,11 @@ public final class RegionList {
     if (size <= SHORT_LIST) {
       return 0;
     }
-    long minStart = Math.max(window.minStart(), window.minEnd() - block.length.ceiling());
-    return (int) Bisect.first(0, size, region -> start((int) region) >= minStart);
+    return firstStartingFrom(Math.max(window.minStart(), window.minEnd() - block.length.ceiling()));
+  }
+
+  int firstStartingFrom(long position) {
+    return (int) Bisect.first(0, size, region -> start((int) region) >= position);
   }
 
   /** The first region from this one on that fits, or -1. */
@@ -125,12 +127,10 @@ public final class RegionList {
   }
 
   ListHead head(BlockEntry entry) {
-    long[] numbers = new long[Beyond.NUMBERS];
-    Arrays.setAll(numbers, this::beyond);
     return new ListHead(
         new ListHead.Key(entry.family(), entry.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
-        numbers,
+        Beyond.of(this),
         size);
   }
 

@@ -32,7 +32,10 @@ public final class RegionLookups {
   /** The right side of a join with regions. */
   public Partners partners(Join join) {
     Source right = join.getRight();
-    return new Partners(tracksOf(right), filter(right.getFilter()), new FitWindow(join.getFit()));
+    var window = new FitWindow(join.getFit());
+    return join.getNearest()
+        ? new NearestRegion(tracksOf(right).getFirst(), window)
+        : new FittingRegions(tracksOf(right), filter(right.getFilter()), window);
   }
 
   /** One for each of the source's tracks. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
+import org.seqshard.rows.Row;
 import org.seqshard.rows.RowCollector;
 import org.seqshard.rows.RowGroups;
 import org.seqshard.table.RowBatch;
@@ -17,7 +18,8 @@ import org.seqshard.wire.Scan;
 
 /**
  * Runs a scan of regions in some bin ranges. The right side of a join must be regions too, at a
- * distance that fits in the halo. The same files and scan give the same rows in the same order.
+ * distance that fits in the halo unless it is the nearest. The same files and scan give the same
+ * rows in the same order.
  */
 public final class RegionScan {
   /** Samples are unpacked in runs that fit in the processor's cache. */
@@ -30,7 +32,9 @@ public final class RegionScan {
   private final ListOutput out;
   private final UnpackedLists[] lefts;
   private final UnpackedLists[] rights;
+  private final RowCollector rows;
   private final @Nullable RegionJoin join;
+  private final @Nullable Partners nearest;
   private final @Nullable RowGroups coverage;
 
   private RegionScan(Scan scan, RegionIndex range, RowCollector rows, Cancellation cancellation) {
@@ -39,7 +43,12 @@ public final class RegionScan {
     this.out = new ListOutput(scan, rows);
     this.lefts = lookups.unpacked(scan.getLeft());
     this.rights = lookups.unpacked(scan.getJoin().getRight());
-    this.join = scan.hasJoin() ? new RegionJoin(scan.getJoin().getFit(), out, cancellation) : null;
+    this.rows = rows;
+    this.nearest = scan.getJoin().getNearest() ? lookups.partners(scan.getJoin()) : null;
+    this.join =
+        scan.hasJoin() && nearest == null
+            ? new RegionJoin(scan.getJoin().getFit(), out, cancellation)
+            : null;
     this.coverage =
         scan.getMeasuresList().contains(Measure.COVERED_BASES) ? (RowGroups) rows : null;
   }
@@ -135,8 +144,15 @@ public final class RegionScan {
       }
       for (int region = run.firstRegionOf(list); region < run.firstRegionOf(list + 1); region++) {
         boolean owned = run.starts[region] >= 0 && run.starts[region] < run.binLengths[list];
-        if (owned && run.passes(list, region)) {
+        if (!owned || !run.passes(list, region)) {
+          continue;
+        }
+        if (nearest == null) {
           out.add(run, list, region, run, list, region);
+        } else {
+          Row row = run.row(list, region);
+          nearest.find(row);
+          rows.add(row, nearest.row());
         }
       }
       out.endList(run, list, run, list);

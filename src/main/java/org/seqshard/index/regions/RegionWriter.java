@@ -23,7 +23,7 @@ import org.seqshard.store.FileOutput;
  * for each block
  *   pool       a zero byte for null, then chroms, names, types, scores and attributes as blobs
  *   details    table, a row a region: pool offsets of name, type, score and attributes
- *   beyond     table, a row a list: the numbers of Beyond
+ *   beyond     table, a row a list: the numbers of Beyond, and the pool offsets of its names
  *   head       all that a track test or a join reads, so that one check covers it:
  *     header   varints: lists, regions, then how far back each of the three parts above starts
  *     regions  table, a row a region: start less the bin's start, length, strand
@@ -51,7 +51,7 @@ final class RegionWriter {
   private final Spill directory;
   private final Map<String, Integer> tracks = new LinkedHashMap<>();
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
-  private final LongArrayList[] beyond = columns(Beyond.NUMBERS);
+  private final LongArrayList[] beyond = columns(Beyond.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
   private final LongArrayList[] lists = columns(Block.LIST_COLUMNS);
   private final ByteWriter bytes = new ByteWriter();
@@ -91,7 +91,10 @@ final class RegionWriter {
         details[field].add(pool(region.details()[field]));
       }
     }
-    append(beyond, head.beyond());
+    append(beyond, head.beyond().numbers());
+    for (int slot = 0; slot < Beyond.NAMES; slot++) {
+      beyond[Beyond.NUMBERS + slot].add(pool(head.beyond().names()[slot]));
+    }
     append(
         lists,
         key.sample(),

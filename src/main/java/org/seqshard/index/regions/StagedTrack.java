@@ -18,7 +18,7 @@ import org.seqshard.store.StoredFile;
  *
  * <pre>
  * lists    by family and ordinal, in the encodings of ByteWriter:
- *            family, ordinal, place, the numbers of Beyond, size, then the regions by start
+ *            family, ordinal, place, Beyond, size, then the regions by start
  * offsets  of each list and of the end of the last (8 each)
  * count    of lists (4)
  * </pre>
@@ -61,7 +61,7 @@ public final class StagedTrack {
     for (Bin bin : lists) {
       offsets.add(out.position());
       plan.place(bin).writeTo(bytes.clear().number(bin.key()).number(bin.ordinal()));
-      Arrays.stream(plan.beyond(bin)).forEach(bytes::number);
+      plan.beyond(bin).writeTo(bytes);
       out.write(bytes.number(plan.size(bin)).segment());
       for (int i = 0; i < plan.size(bin) && sorted.next(); i++) {
         out.write(sorted.payload());
@@ -87,10 +87,7 @@ public final class StagedTrack {
                 slice.sample(),
                 slice.generation(),
                 in.smallNumber());
-        var place = ListHead.Place.read(in);
-        long[] beyond = new long[Beyond.NUMBERS];
-        Arrays.setAll(beyond, _ -> in.number());
-        return new ListHead(key, place, beyond, in.smallNumber());
+        return new ListHead(key, ListHead.Place.read(in), Beyond.read(in), in.smallNumber());
       }
 
       @Override

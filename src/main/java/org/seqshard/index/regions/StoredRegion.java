@@ -16,6 +16,7 @@ import org.seqshard.wire.Field;
  */
 record StoredRegion(long start, long end, int strand, byte[] @Nullable [] details) {
   static final List<Field> DETAILS = List.of(Field.NAME, Field.TYPE, Field.SCORE, Field.ATTRIBUTES);
+  static final int NAME = DETAILS.indexOf(Field.NAME);
 
   static StoredRegion of(Region region) {
     byte[] @Nullable [] details = {
@@ -25,6 +26,10 @@ record StoredRegion(long start, long end, int strand, byte[] @Nullable [] detail
       FieldBytes.encode(region.attributes())
     };
     return new StoredRegion(region.start(), region.end(), region.strand().code(), details);
+  }
+
+  byte @Nullable [] name() {
+    return details[NAME];
   }
 
   ByteWriter writeTo(ByteWriter out) {

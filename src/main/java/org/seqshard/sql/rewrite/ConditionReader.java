@@ -17,6 +17,7 @@ import org.seqshard.sql.scan.ScanColumn;
 import org.seqshard.sql.scan.Types;
 import org.seqshard.table.ColumnType;
 import org.seqshard.wire.Field;
+import org.seqshard.wire.Fit;
 
 /**
  * Translates an expression on the columns of one side of a scan into a condition that it implies.
@@ -70,7 +71,7 @@ final class ConditionReader {
           GREATER_THAN,
           GREATER_THAN_OR_EQUAL -> {
         SqlKind kind = wanted ? call.getKind() : call.getKind().negateNullSafe();
-        yield field(operands.get(0)) != null
+        yield field(operands.get(0)) != null || distanceTo(operands.get(0)) != null
             ? compare(operands.get(0), kind, operands.get(1), true)
             : compare(operands.get(1), kind.reverse(), operands.get(0), true);
       }
@@ -119,23 +120,70 @@ final class ConditionReader {
    * distance.
    */
   @Nullable FitSpec fit(LocusCall call) {
+    Operand distance =
+        call.distance() == null ? new Operand.Literal(0L) : slots.operand(call.distance());
+    return call.relation() == null || distance == null || !readsOwnLoci(call)
+        ? null
+        : new FitSpec(call.relation(), distance, call.strands());
+  }
+
+  private boolean readsOwnLoci(LocusCall call) {
     List<RexNode> loci = call.hasTrack() ? List.of(call.a()) : List.of(call.a(), call.b());
     for (int i = 0; i < loci.size(); i++) {
       if (!(view.column(loci.get(i)) instanceof ScanColumn.Locus(boolean right))
           || !(call.strandOperands().isEmpty()
               || new ScanColumn.Plain(Field.STRAND, right)
                   .equals(view.column(call.strandOperands().get(i))))) {
-        return null;
+        return false;
       }
     }
-    Operand distance =
-        call.distance() == null ? new Operand.Literal(0L) : slots.operand(call.distance());
-    return call.relation() == null || distance == null
-        ? null
-        : new FitSpec(call.relation(), distance, call.strands());
+    return true;
+  }
+
+  /**
+   * The test that a fixed track has a nearest region, if the expression asks about that region for
+   * the scanned row's own locus.
+   */
+  Condition.@Nullable TrackTest hasNearest(RexNode expression) {
+    LocusCall call = LocusCall.of(expression);
+    if (call == null || call.relation() != null || !call.hasTrack() || !readsOwnLoci(call)) {
+      return null;
+    }
+    Operand track = slots.operand(call.b());
+    return track == null ? null : new Condition.TrackTest(track, FitSpec.anywhere(call.strands()));
+  }
+
+  private Condition.@Nullable TrackTest distanceTo(RexNode expression) {
+    return expression instanceof RexCall call && call.getOperator().equals(Functions.DISTANCE)
+        ? hasNearest(call)
+        : null;
+  }
+
+  /** A bound on the distance to a track says within which gaps some region lies. */
+  private Condition compareDistance(Condition.TrackTest exists, SqlKind kind, Operand bases) {
+    Condition within = within(exists, bases);
+    Condition nearer = within(exists, new Operand.Below(bases));
+    return switch (kind) {
+      case LESS_THAN_OR_EQUAL -> within;
+      case LESS_THAN -> nearer;
+      case EQUALS -> new Condition.All(List.of(within, new Condition.Not(nearer)));
+      case GREATER_THAN -> new Condition.All(List.of(new Condition.Not(within), exists));
+      case GREATER_THAN_OR_EQUAL -> new Condition.All(List.of(new Condition.Not(nearer), exists));
+      default -> unknown();
+    };
+  }
+
+  private static Condition within(Condition.TrackTest test, Operand bases) {
+    return new Condition.TrackTest(
+        test.track(), new FitSpec(Fit.Relation.NEAR, bases, test.fit().strands()));
   }
 
   private Condition compare(RexNode column, SqlKind kind, RexNode value, boolean single) {
+    Condition.TrackTest exists = single ? distanceTo(column) : null;
+    Operand bases = exists == null ? null : slots.operand(value);
+    if (exists != null && bases != null) {
+      return compareDistance(exists, kind, bases);
+    }
     Field field = field(column);
     Operand operand = field == null ? null : slots.operand(value);
     if (field == null || operand == null) {

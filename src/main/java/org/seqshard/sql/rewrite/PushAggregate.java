@@ -60,7 +60,10 @@ record PushAggregate() implements Rewrite {
   }
 
   static boolean canGroupBy(ScanColumn column) {
-    return !(column.is(Field.SCORE) || column.is(Field.ATTRIBUTES));
+    // A scan would split the rows that have no nearest locus by their contigs.
+    return !(column.is(Field.SCORE)
+        || column.is(Field.ATTRIBUTES)
+        || column instanceof ScanColumn.NearestLocus);
   }
 
   /** Without GROUP BY, SQL gives one row even where the scan gives none. */

@@ -72,6 +72,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
               new JoinLociFirst(slots),
               new SplitLocusJoin(slots),
               new PushTrackTests(slots),
+              new PushNearest(slots),
               new PushAggregate());
     }
     plan = everywhere(plan, new KeyLocusJoin());

@@ -46,6 +46,12 @@ public final class BoundScan {
         case ScanColumn.Plain plain -> addOutput(plain);
         case ScanColumn.Locus(var right) ->
             LOCUS_FIELDS.forEach(field -> addOutput(new ScanColumn.Plain(field, right)));
+        case ScanColumn.NearestLocus _ -> {
+          addOutput(new ScanColumn.Plain(Field.SAMPLE, false));
+          addOutput(new ScanColumn.Plain(Field.CHROM, false));
+          addOutput(new ScanColumn.Plain(Field.CHROM_START, true));
+          addOutput(new ScanColumn.Plain(Field.CHROM_END, true));
+        }
         case Flag flag -> flags.add(flag);
         case ScanColumn.Total(var measure) -> measures.add(measure);
       }
@@ -91,7 +97,11 @@ public final class BoundScan {
         return null;
       }
       samples.and(bounds.samples(new Condition.All(join.right().conditions())));
-      scan.setJoin(Join.newBuilder().setRight(right).setFit(join.fit().bind(bindings)));
+      scan.setJoin(
+          Join.newBuilder()
+              .setRight(right)
+              .setFit(join.fit().bind(bindings))
+              .setNearest(join.nearest()));
     }
     if (left == null || samples.isEmpty()) {
       return null;
@@ -140,8 +150,12 @@ public final class BoundScan {
     for (ScanColumn column : columns) {
       arranged.add(
           switch (column) {
+            case ScanColumn.Plain _ when column.is(Field.DISTANCE) ->
+                ofNearest(batch, output(batch, Field.DISTANCE, true), Field.DISTANCE);
             case ScanColumn.Plain(var field, var right) -> output(batch, field, right);
-            case ScanColumn.Locus(var right) -> loci(batch, right);
+            case ScanColumn.Locus(var right) -> loci(batch, right, right);
+            case ScanColumn.NearestLocus _ ->
+                ofNearest(batch, loci(batch, false, true), Field.CHROM_START);
             case Flag flag -> constant(isTrue(flag, trueFlags), batch.rows());
             case ScanColumn.Total(var measure) ->
                 batch.columns().get(outputs.size() + measures.indexOf(measure));
@@ -155,13 +169,21 @@ public final class BoundScan {
   }
 
   /** A locus has no strand in SQL, so that the two hits of a palindrome are one locus. */
-  private Column loci(RowBatch batch, boolean right) {
+  private Column loci(RowBatch batch, boolean contigOfRight, boolean right) {
     return new Column.Loci(
-        (Column.Coded) output(batch, Field.SAMPLE, right),
-        (Column.Coded) output(batch, Field.CHROM, right),
+        (Column.Coded) output(batch, Field.SAMPLE, contigOfRight),
+        (Column.Coded) output(batch, Field.CHROM, contigOfRight),
         (Column.Longs) output(batch, Field.CHROM_START, right),
         (Column.Longs) output(batch, Field.CHROM_END, right),
         new Column.Coded(new int[batch.rows()], NO_STRAND));
+  }
+
+  /** The values, but null where a negative number in the field says that no region is nearest. */
+  private Column ofNearest(RowBatch batch, Column values, Field field) {
+    long[] numbers = ((Column.Longs) output(batch, field, true)).values();
+    @Nullable Object[] boxed = new Object[batch.rows()];
+    Arrays.setAll(boxed, row -> numbers[row] < 0 ? null : values.get(row));
+    return new Column.Boxed(boxed);
   }
 
   private static Column constant(boolean value, int rows) {

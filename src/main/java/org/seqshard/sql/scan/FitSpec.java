@@ -4,6 +4,11 @@ import org.seqshard.wire.Fit;
 
 /** A {@link Fit} whose distance may differ from query to query. */
 public record FitSpec(Fit.Relation relation, Operand distance, Fit.Strands strands) {
+  /** On the same contig, however far apart. */
+  public static FitSpec anywhere(Fit.Strands strands) {
+    return new FitSpec(Fit.Relation.NEAR, new Operand.Literal(Long.MAX_VALUE), strands);
+  }
+
   /** The same test with its two loci exchanged. */
   public FitSpec flipped() {
     Fit.Relation flipped =

@@ -1,5 +1,6 @@
 package org.seqshard.sql.scan;
 
+import com.google.common.math.LongMath;
 import java.util.Set;
 
 /** A value, or a set of them, that is the same for every row. Never null. */
@@ -10,12 +11,16 @@ public sealed interface Operand {
   /** A value that each query supplies. */
   record Slot(int slot) implements Operand {}
 
+  /** One less than an integer, unless it is the least of all. */
+  record Below(Operand of) implements Operand {}
+
   /** The values; a single one is a set of one. */
   default Set<?> values(Bindings bindings) {
     Object value =
         switch (this) {
           case Literal literal -> literal.value();
           case Slot slot -> bindings.value(slot.slot());
+          case Below(var of) -> LongMath.saturatedSubtract(of.integer(bindings), 1);
         };
     return value instanceof Set<?> set ? set : Set.of(value);
   }

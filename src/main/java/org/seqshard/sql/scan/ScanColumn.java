@@ -16,6 +16,14 @@ public sealed interface ScanColumn {
   /** Whether the row passes a test. */
   record Flag(Condition.TrackTest test, boolean right) implements ScanColumn {}
 
+  /** The locus of the region that a nearest join gives, or null if there is none. */
+  record NearestLocus() implements ScanColumn {
+    @Override
+    public boolean right() {
+      return true;
+    }
+  }
+
   /** A total over the rows that agree in all columns that are not totals. */
   record Total(Measure measure) implements ScanColumn {
     @Override
@@ -32,7 +40,7 @@ public sealed interface ScanColumn {
       case Plain plain -> new Plain(plain.field(), true);
       case Locus _ -> new Locus(true);
       case Flag flag -> new Flag(flag.test(), true);
-      case Total _ -> throw new IllegalStateException("totals are not joined");
+      case NearestLocus _, Total _ -> throw new IllegalStateException(name() + " is not joined");
     };
   }
 
@@ -44,25 +52,30 @@ public sealed interface ScanColumn {
     return switch (this) {
       case Plain plain -> plain.field().name().toLowerCase(Locale.ROOT);
       case Locus _ -> "locus";
+      case NearestLocus _ -> "nearest";
       case Flag _ -> "track_test";
       case Total total -> total.measure().name().toLowerCase(Locale.ROOT);
     };
   }
 
   default boolean nullable() {
-    return is(Field.NAME) || is(Field.TYPE) || is(Field.SCORE);
+    return is(Field.NAME)
+        || is(Field.TYPE)
+        || is(Field.SCORE)
+        || is(Field.DISTANCE)
+        || this instanceof NearestLocus;
   }
 
   default ColumnType type() {
     return switch (this) {
       case Plain plain ->
           switch (plain.field()) {
-            case CHROM_START, CHROM_END, MISMATCHES, LENGTH -> ColumnType.INTEGER;
+            case CHROM_START, CHROM_END, MISMATCHES, LENGTH, DISTANCE -> ColumnType.INTEGER;
             case SCORE -> ColumnType.REAL;
             case ATTRIBUTES -> ColumnType.MAP;
             default -> ColumnType.TEXT;
           };
-      case Locus _ -> ColumnType.LOCUS;
+      case Locus _, NearestLocus _ -> ColumnType.LOCUS;
       case Flag _ -> ColumnType.BOOLEAN;
       case Total _ -> ColumnType.INTEGER;
     };

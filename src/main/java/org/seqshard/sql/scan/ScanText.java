@@ -7,6 +7,7 @@ import java.util.stream.Collectors;
 import org.seqshard.plan.Dataset;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.Join;
 import org.seqshard.wire.MatchSource;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
@@ -21,7 +22,12 @@ public final class ScanText {
     List<String> lines = new ArrayList<>();
     lines.add(source(scan.getLeft()));
     if (scan.hasJoin()) {
-      lines.add("  " + fit(scan.getJoin().getFit()) + " " + source(scan.getJoin().getRight()));
+      Join join = scan.getJoin();
+      String relation =
+          join.getNearest()
+              ? "with the nearest" + strands(join.getFit()) + " of the"
+              : fit(join.getFit());
+      lines.add("  " + relation + " " + source(join.getRight()));
     }
     lines.add(
         "  in %,d of %,d samples"
@@ -77,7 +83,11 @@ public final class ScanText {
     return (fit.getRelation() == Fit.Relation.NEAR
             ? "within " + fit.getDistance() + " of"
             : word(fit.getRelation()))
-        + (fit.getStrands() == Fit.Strands.ANY ? "" : " (" + word(fit.getStrands()) + " strand)");
+        + strands(fit);
+  }
+
+  private static String strands(Fit fit) {
+    return fit.getStrands() == Fit.Strands.ANY ? "" : " (" + word(fit.getStrands()) + " strand)";
   }
 
   private static String some(List<String> values) {

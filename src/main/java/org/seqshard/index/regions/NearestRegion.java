@@ -1,0 +1,126 @@
+package org.seqshard.index.regions;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Strand;
+import org.seqshard.rows.FitWindow;
+import org.seqshard.rows.Row;
+import org.seqshard.wire.Field;
+
+/**
+ * The one partner of a nearest join. The row must start in its bin: then the nearest region is in
+ * the bin's list, or is one of those that its {@link Beyond} has.
+ */
+final class NearestRegion extends Row implements Partners {
+  static final Comparator<@Nullable String> NAME_ORDER =
+      Comparator.nullsFirst(Comparator.<String>naturalOrder());
+
+  private static final long NONE = -1;
+
+  private final TrackLists track;
+  private final FitWindow window;
+  private final Beyond.Visitor offer = this::offer;
+  private final PoolValues values = new PoolValues();
+  private Row left = new Row();
+  private long nameAt;
+  private boolean isNew;
+
+  NearestRegion(TrackLists track, FitWindow window) {
+    this.track = track;
+    this.window = window;
+  }
+
+  @Override
+  public void find(Row row) {
+    left = row;
+    isNew = true;
+    distance = FitWindow.FAR;
+    window.aim(row.start, row.end, row.strand);
+    RegionList list = track.of(row);
+    if (list != null) {
+      searchList(list);
+      if (distance > Math.min(row.start - list.haloStart(), list.haloEnd() - row.end)) {
+        searchBeyond(list);
+      }
+    }
+    if (distance == FitWindow.FAR) {
+      start = NONE;
+      end = NONE;
+      distance = NONE;
+    }
+  }
+
+  /** Walks outwards from the row's end, until no further region could be as near. */
+  private void searchList(RegionList list) {
+    int after = list.firstStartingFrom(left.end + 1);
+    for (int i = after; i < list.size() && list.start(i) - left.end <= distance; i++) {
+      offer(list, i);
+    }
+    long longest = list.block().length.ceiling();
+    for (int i = after - 1; i >= 0 && left.start - list.start(i) - longest <= distance; i--) {
+      offer(list, i);
+    }
+  }
+
+  private void searchBeyond(RegionList list) {
+    for (int code = 0; code < Beyond.STRANDS; code++) {
+      if (window.allows(code)) {
+        Beyond.visitNearest(list, code, offer);
+      }
+    }
+  }
+
+  private void offer(RegionList list, int region) {
+    long itsStart = list.start(region);
+    long itsEnd = itsStart + list.length(region);
+    if (FitWindow.gap(left.start, left.end, itsStart, itsEnd) <= distance
+        && window.allows(list.strand(region))) {
+      offer(itsStart, itsEnd, list.strand(region), list.detailAt(StoredRegion.NAME, region));
+    }
+  }
+
+  private void offer(long itsStart, long itsEnd, int strandCode, long itsNameAt) {
+    long gap = FitWindow.gap(left.start, left.end, itsStart, itsEnd);
+    Strand itsStrand = Strand.ofCode(strandCode);
+    if (gap < distance || (gap == distance && winsTie(itsStart, itsEnd, itsStrand, itsNameAt))) {
+      distance = gap;
+      start = itsStart;
+      end = itsEnd;
+      strand = itsStrand;
+      nameAt = itsNameAt;
+    }
+  }
+
+  private boolean winsTie(long itsStart, long itsEnd, Strand itsStrand, long itsNameAt) {
+    if (itsStart != start || itsEnd != end) {
+      return itsStart != start ? itsStart < start : itsEnd < end;
+    }
+    return itsStrand != strand
+        ? itsStrand.compareTo(strand) < 0
+        : NAME_ORDER.compare(name(itsNameAt), name(nameAt)) < 0;
+  }
+
+  private @Nullable String name(long at) {
+    return (String) values.get(Field.NAME, track.list().block().pool, at);
+  }
+
+  @Override
+  public boolean next() {
+    boolean wasNew = isNew;
+    isNew = false;
+    return wasNew;
+  }
+
+  @Override
+  public Row row() {
+    return this;
+  }
+
+  @Override
+  public @Nullable Object value(Field field) {
+    if (field != Field.NAME) {
+      return super.value(field);
+    }
+    return distance == NONE ? null : name(nameAt);
+  }
+}

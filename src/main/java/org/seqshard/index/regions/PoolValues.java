@@ -1,0 +1,30 @@
+package org.seqshard.index.regions;
+
+import org.jspecify.annotations.Nullable;
+import org.seqshard.rows.FieldBytes;
+import org.seqshard.wire.Field;
+
+/** Decodes fields from pools. Samples repeat the same few names, which are decoded once a block. */
+final class PoolValues {
+  private static final int SLOTS = 256;
+
+  private final long[] offsets = new long[SLOTS];
+  private final @Nullable Pool[] pools = new Pool[SLOTS];
+  private final @Nullable Field[] fields = new Field[SLOTS];
+  private final @Nullable Object[] values = new Object[SLOTS];
+
+  @Nullable Object get(Field field, Pool pool, long offset) {
+    if (field == Field.ATTRIBUTES) {
+      // These can be too large to keep many of.
+      return FieldBytes.decode(field, pool.blob(offset));
+    }
+    int slot = (int) ((offset + field.getNumber()) % SLOTS);
+    if (offsets[slot] != offset || pools[slot] != pool || fields[slot] != field) {
+      values[slot] = FieldBytes.decode(field, pool.blob(offset));
+      offsets[slot] = offset;
+      pools[slot] = pool;
+      fields[slot] = field;
+    }
+    return values[slot];
+  }
+}
