@@ -27,12 +27,13 @@ import org.seqshard.wire.ShardRequest;
 final class ScanRunner {
   /** A scan grouped only by these has few enough groups for a shard to send in one reply. */
   private static final Set<Field> SMALL_KEYS =
-      Set.of(Field.SAMPLE, Field.MOTIF, Field.STRAND, Field.MISMATCHES, Field.TRACK);
+      Set.of(Field.SAMPLE, Field.MOTIF, Field.STRAND, Field.MISMATCHES, Field.TRACK, Field.FAMILY);
 
   // Guesses that decide the lane, the spread and when to hedge; a factor of two does no harm.
   private static final double CANDIDATE_NANOS = 300;
   private static final double CANDIDATE_SAMPLE_NANOS = 0.1;
   private static final double REGION_NANOS = 20;
+  private static final double LIST_NANOS = 200;
   private static final double ROW_NANOS = 100;
 
   private final Layout layout;
@@ -62,7 +63,12 @@ final class ScanRunner {
         scan.getTracksList().stream().mapToLong(t -> dataset.track(t.getTrack()).regions()).sum();
     List<Need> needs = routes(scan).stream().map(Need::whole).toList();
     double share = (double) needs.size() / layout.bins().routes().size();
-    return read(scan, false, needs, REGION_NANOS * regions * share);
+    double nanos = REGION_NANOS * regions * share;
+    if (scan.hasFamilies()) {
+      double lists = (double) scan.getFamilies().getKeysCount() * dataset.samples().size();
+      nanos = Math.min(nanos, LIST_NANOS * lists);
+    }
+    return read(scan, false, needs, nanos);
   }
 
   RowSource matchesByScan(Scan scan, SearchPlan plan) {

@@ -28,8 +28,8 @@ public final class Dataset {
   private final BitSet all = new BitSet();
   private final TextTable names;
 
-  /** A track across the samples that have it. */
-  public record Track(TrackChoice choice, long regions, long longestRegion) {}
+  /** A track across the samples that have it, one of which has the most regions. */
+  public record Track(TrackChoice choice, long regions, long mostRegions, long longestRegion) {}
 
   /** Takes from the records those that hold at the version. */
   public Dataset(long version, List<SampleRecord> records) {
@@ -61,16 +61,18 @@ public final class Dataset {
   private static Track summarize(String track, List<SampleRecord> holders) {
     Map<Integer, BitSet> byGeneration = new TreeMap<>();
     long regions = 0;
+    long most = 0;
     long longest = 0;
     for (SampleRecord sample : holders) {
       var record = sample.getTracksOrThrow(track);
       byGeneration.computeIfAbsent(record.getGeneration(), _ -> new BitSet()).set(sample.getId());
       regions += record.getRegions();
+      most = Math.max(most, record.getRegions());
       longest = Math.max(longest, record.getLongestRegion());
     }
     var choice = TrackChoice.newBuilder().setTrack(track);
     byGeneration.forEach((generation, ids) -> choice.putHolders(generation, toBytes(ids)));
-    return new Track(choice.build(), regions, longest);
+    return new Track(choice.build(), regions, most, longest);
   }
 
   /** A sample set as scans carry it. */

@@ -25,7 +25,7 @@ public class Row {
   /** Whether {@link #number} gives the field, rather than {@link #value}. */
   public static boolean isNumber(Field field) {
     return switch (field) {
-      case SAMPLE, MOTIF, CHROM_START, CHROM_END, LENGTH, MISMATCHES, DISTANCE -> true;
+      case SAMPLE, MOTIF, CHROM_START, CHROM_END, LENGTH, MISMATCHES, DISTANCE, FAMILY -> true;
       default -> false;
     };
   }
@@ -39,6 +39,7 @@ public class Row {
       case LENGTH -> end - start;
       case MISMATCHES -> mismatches;
       case DISTANCE -> distance;
+      case FAMILY -> family;
       default -> throw missing(field);
     };
   }

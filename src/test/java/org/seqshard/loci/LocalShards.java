@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.Region;
 import org.seqshard.index.dna.Bin;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.regions.RegionFiles;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.regions.RegionLookups;
@@ -72,7 +73,7 @@ final class LocalShards implements Engine, FamilyFinder {
     ranges.add(
         RegionIndex.open(
             files.stream()
-                .flatMap(file -> merge(List.of(file), CUT, RandomCohort.FAMILIES).stream())
+                .flatMap(file -> merge(List.of(file), CUT, Candidate.KEYS).stream())
                 .toList()));
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Locus;
 import org.seqshard.common.Region;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.Strand;
+import org.seqshard.index.dna.Bin;
 import org.seqshard.loci.RandomCohort.Sample;
 import org.seqshard.plan.Dataset;
 import org.seqshard.store.FileStore;
@@ -32,6 +35,7 @@ import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.Scan;
+import org.seqshard.wire.Source;
 
 class LociTest {
   @TempDir Path folder;
@@ -129,6 +133,32 @@ class LociTest {
 
     try (Loci loci = load(cohort, random)) {
       assertEquals("[" + sample.binAt("chr1", 0).key() + "]", loci.explain(scan.build()));
+    }
+  }
+
+  @Test
+  void aNameReadsOnlyTheFamiliesThatHoldItsRegion() {
+    var random = new Random(1);
+    var cohort = new RandomCohort(random);
+    Sample sample = cohort.samples.getFirst();
+    var gene = new Region("chr1", 0, 1, Strand.PLUS, "BRCA1", null, null, Map.of());
+    sample.tracks().put("gene", List.of(gene));
+    List<Integer> holders =
+        sample.bins().stream()
+            .filter(bin -> bin.chrom().equals("chr1") && bin.start() <= gene.end() + cohort.halo)
+            .map(Bin::key)
+            .sorted()
+            .distinct()
+            .toList();
+
+    try (Loci loci = load(cohort, random)) {
+      var scan = Scan.newBuilder().setSamples(Dataset.toBytes(loci.dataset().allIds()));
+      scan.getLeftBuilder().getRegionsBuilder().addTracks("peak");
+      Source.Builder genes = scan.getJoinBuilder().getRightBuilder();
+      genes.getRegionsBuilder().addTracks("gene");
+      genes.getFilterBuilder().getTextInBuilder().setField(Field.NAME).addValues("BRCA1");
+
+      assertEquals(holders.toString(), loci.explain(scan.build()));
     }
   }
 

@@ -80,7 +80,7 @@ final class BeyondBuilder {
   }
 
   private static boolean isNearer(Neighbour a, Neighbour b, boolean after) {
-    return after || a.end == b.end ? TIES.compare(a, b) < 0 : a.end > b.end;
+    return (after || a.end == b.end) ? TIES.compare(a, b) < 0 : a.end > b.end;
   }
 
   /** For a bin whose halo runs from haloStart to haloEnd, both included. */

@@ -11,6 +11,7 @@ import org.seqshard.store.StoredFile;
 record BlockEntry(
     StoredFile file,
     int family,
+    boolean labels,
     String track,
     int firstSample,
     int lastSample,

@@ -7,10 +7,15 @@ import org.seqshard.spill.ByteWriter;
 /** All of a list but its regions, on its way into a file. */
 record ListHead(Key key, Place place, Beyond beyond, int size) {
 
-  /** Names a list, and orders the lists of a file. */
-  record Key(int family, String track, int sample, int generation, int ordinal) {
+  /**
+   * Names a list, and orders the lists of a file.
+   *
+   * @param labels whether it has entries of {@link Labels}, and not the regions of a bin
+   */
+  record Key(int family, boolean labels, String track, int sample, int generation, int ordinal) {
     static final Comparator<Key> ORDER =
         Comparator.comparingInt(Key::family)
+            .thenComparing(Key::labels)
             .thenComparing(Key::track)
             .thenComparingInt(Key::sample)
             .thenComparingInt(Key::generation)
@@ -22,6 +27,8 @@ record ListHead(Key key, Place place, Beyond beyond, int size) {
    * bin, end is one more than the contig's length, since an empty region may start there.
    */
   record Place(String chrom, long start, long end, int halo) {
+    static final Place NOWHERE = new Place("", 0, 0, 0);
+
     ByteWriter writeTo(ByteWriter out) {
       return out.text(chrom).number(start).number(end).number(halo);
     }

@@ -3,6 +3,7 @@ package org.seqshard.index.regions;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.spill.ByteReader;
@@ -53,6 +54,15 @@ final class Pool {
       }
     }
     return false;
+  }
+
+  void forEach(Consumer<MemorySegment> visitor) {
+    var _ =
+        anyMatch(
+            blob -> {
+              visitor.accept(blob);
+              return false;
+            });
   }
 
   private void checkAll() {

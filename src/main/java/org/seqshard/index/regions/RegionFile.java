@@ -50,7 +50,8 @@ final class RegionFile {
           new BlockEntry(
               file,
               family,
-              tracks.get(cell(block, 1)),
+              cell(block, 1) % 2 == 1,
+              tracks.get(cell(block, 1) / 2),
               cell(block, 2),
               cell(block, 3),
               file.unchecked().get(LONG, entryAt(block + 1) - Long.BYTES),

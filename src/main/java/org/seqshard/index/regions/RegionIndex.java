@@ -37,7 +37,7 @@ public final class RegionIndex {
   /** Shows the visitor each list of the family, with its track. Some lists are empty. */
   public void forEachList(int family, BiConsumer<String, RegionList> visitor) {
     var list = new RegionList();
-    for (BlockEntry entry : entries(family, _ -> true)) {
+    for (BlockEntry entry : entries(family, block -> !block.labels())) {
       var block = new Block(entry);
       for (int index = 0; index < block.lists; index++) {
         list.moveTo(block, index);

@@ -128,7 +128,8 @@ public final class RegionList {
 
   ListHead head(BlockEntry entry) {
     return new ListHead(
-        new ListHead.Key(entry.family(), entry.track(), sample(), generation(), ordinal()),
+        new ListHead.Key(
+            entry.family(), entry.labels(), entry.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
         Beyond.of(this),
         size);

@@ -57,6 +57,10 @@ public final class RegionScan {
       List<RegionIndex> ranges, Scan scan, Cancellation cancellation, Consumer<RowBatch> sink) {
     RowCollector rows = RowCollector.of(scan, sink);
     for (RegionIndex range : ranges) {
+      if (scan.getLabelsCount() > 0) {
+        Labels.find(scan, range, rows);
+        continue;
+      }
       var worker = new RegionScan(scan, range, rows, cancellation);
       PrimitiveIterator.OfInt families = families(scan, range).iterator();
       while (families.hasNext()) {

@@ -30,7 +30,7 @@ import org.seqshard.store.FileOutput;
  *     lists    table, a row a list: sample, generation, ordinal, regions up to its end,
  *              chrom's pool offset, bin's start, bin's length, halo
  * directory    for each block: family, track, first and last sample, head's size (4 each),
- *              head's offset (8)
+ *              head's offset (8); a track is twice its number, plus one for a block of Labels
  * tracks       their number, then their names
  * trailer      offsets of the directory and of the tracks (8 each)
  * </pre>
@@ -76,6 +76,7 @@ final class RegionWriter {
     ListHead.Place place = head.place();
     if (blockKey == null
         || blockKey.family() != key.family()
+        || blockKey.labels() != key.labels()
         || !blockKey.track().equals(key.track())
         || regions[0].size() + lists[0].size() > BLOCK_ROWS) {
       endBlock();
@@ -145,7 +146,9 @@ final class RegionWriter {
     out.write(bytes.segment());
     PackedColumn.writeTable(regions, out);
     PackedColumn.writeTable(lists, out);
-    int track = tracks.computeIfAbsent(blockKey.track(), _ -> tracks.size());
+    int track =
+        2 * tracks.computeIfAbsent(blockKey.track(), _ -> tracks.size())
+            + (blockKey.labels() ? 1 : 0);
     var entry = ByteBuffer.allocate(RegionFile.ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     entry.putInt(blockKey.family()).putInt(track).putInt(blockKey.sample()).putInt(lastSample);
     entry.putInt(Math.toIntExact(out.position() - headAt)).putLong(headAt);

@@ -59,7 +59,10 @@ final class TrackLists {
     if (family != this.family) {
       this.family = family;
       entries =
-          index.entries(family, entry -> entry.track().equals(name()) && entry.mayHoldAny(samples));
+          index.entries(
+              family,
+              entry ->
+                  !entry.labels() && entry.track().equals(name()) && entry.mayHoldAny(samples));
       blocks = new Block[entries.size()];
       opened.clear();
       sample = -1;

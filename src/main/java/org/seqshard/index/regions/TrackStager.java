@@ -25,6 +25,7 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
   private final CopyPlan plan;
   private final FileStore store;
   private final RecordSorter copies;
+  private final LabelSorter labels;
   private final ByteWriter bytes = new ByteWriter();
   private BigInteger sumOfHashes = BigInteger.ZERO;
   private long spareCopyBytes = MAX_EXTRA_COPY_BYTES;
@@ -39,6 +40,7 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
     this.plan = new CopyPlan(bins, halo);
     this.store = store;
     this.copies = new RecordSorter(store.folder());
+    this.labels = new LabelSorter(store.folder());
   }
 
   @Override
@@ -57,6 +59,7 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
     for (Bin bin : reached) {
       copies.add(CopyPlan.fileOrder(bin), region.start(), payload);
     }
+    labels.addRegion(region.name(), reached);
     HashCode own = Hashing.sha256().hashBytes(bytes.text(region.chrom()).toArray());
     sumOfHashes = sumOfHashes.add(new BigInteger(1, own.asBytes()));
     regions++;
@@ -65,7 +68,7 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
 
   public Staged finish() {
     try (var out = store.create(FileKind.STAGED_TRACK)) {
-      StagedTrack.write(plan, copies, out);
+      StagedTrack.write(plan, copies, labels, out);
       return new Staged(
           out.finish(), regions, longest, ByteString.copyFrom(sumOfHashes.toByteArray()));
     }
@@ -73,6 +76,8 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
 
   @Override
   public void close() {
-    copies.close();
+    try (labels) {
+      copies.close();
+    }
   }
 }

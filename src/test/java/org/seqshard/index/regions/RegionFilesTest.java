@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ import org.seqshard.common.Region;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Strand;
 import org.seqshard.index.dna.Bin;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
 import org.seqshard.store.FileStore;
 import org.seqshard.store.StoredFile;
@@ -72,13 +74,15 @@ class RegionFilesTest {
 
     StoredFile merged =
         store.open(
-            RegionFiles.merge(List.of(file), 0, 10, (_, sample, _) -> sample == 0, store)
+            RegionFiles.merge(
+                    List.of(file), 0, Candidate.KEYS, (_, sample, _) -> sample == 0, store)
                 .orElseThrow());
 
     assertEquals(List.of("kept"), column(scan(merged, 2, listing(Field.NAME)), 0));
     byte[] bytes = merged.readAll().toArray(ValueLayout.JAVA_BYTE);
     assertFalse(new String(bytes, StandardCharsets.ISO_8859_1).contains("gone"));
-    assertTrue(RegionFiles.merge(List.of(file), 0, 10, (_, _, _) -> false, store).isEmpty());
+    assertTrue(
+        RegionFiles.merge(List.of(file), 0, Candidate.KEYS, (_, _, _) -> false, store).isEmpty());
   }
 
   @Test
@@ -115,16 +119,58 @@ class RegionFilesTest {
 
   @Test
   void copiesThatWouldFillTheDiskAreRefused() {
-    List<Bin> bins =
-        IntStream.range(0, 2000)
-            .mapToObj(i -> new Bin(i, i, "chr1", 2000, i, i + 1, false))
-            .toList();
     Region wide = region(0, 2000, "x".repeat(1_000_000));
 
-    try (var stager = new TrackStager(bins, 0, store)) {
+    try (var stager = new TrackStager(oneBaseBins(), 0, store)) {
       var refusal = assertThrows(SeqshardException.class, () -> stager.accept(wide));
       assertEquals(ErrorCode.TOO_LARGE, refusal.code());
     }
+  }
+
+  @Test
+  void tilesLeadToTheBinsThatShareAPositionWithThem() {
+    StoredFile file = build(List.of(List.of(region(0, LENGTH, "a"))));
+    long middleTile = LENGTH / 2 / Labels.TILE_BASES * Labels.TILE_BASES;
+
+    assertEquals(List.of(9L), familiesOf(file, Labels.ofTiles("chr1", 0, middleTile - 1)));
+    assertEquals(List.of(4L, 9L), familiesOf(file, Labels.ofTiles("chr1", middleTile, middleTile)));
+    assertEquals(List.of(4L), familiesOf(file, Labels.ofTiles("chr1", LENGTH, LENGTH)));
+    assertEquals(List.of(), familiesOf(file, Labels.ofTiles("chr2", 0, 0)));
+  }
+
+  @Test
+  void largestTrackThatGatewaysLookUpByNameHasLabels() {
+    List<Region> regions = new ArrayList<>(List.of(region(LENGTH, LENGTH, "first")));
+    regions.addAll(Collections.nCopies(Labels.MAX_NAMED_REGIONS - 1, region(0, 1, "other")));
+
+    StoredFile file = build(List.of(regions));
+
+    assertEquals(List.of(4L), familiesOf(file, LongStream.of(Labels.ofName("first"))));
+  }
+
+  @Test
+  void namesThatEveryBinWouldKeepAreRefusedIfHuge() {
+    try (var stager = new TrackStager(oneBaseBins(), 0, store)) {
+      stager.accept(region(0, 1, "x".repeat(1_000_000)));
+
+      assertEquals(
+          ErrorCode.TOO_LARGE, assertThrows(SeqshardException.class, stager::finish).code());
+    }
+  }
+
+  private static List<Bin> oneBaseBins() {
+    return IntStream.range(0, 2000)
+        .mapToObj(i -> new Bin(i, i, "chr1", 2000, i, i + 1, false))
+        .toList();
+  }
+
+  private static List<Object> familiesOf(StoredFile file, LongStream labels) {
+    Scan.Builder scan = listing(Field.FAMILY).addAllLabels(labels.boxed().toList());
+    scan.getLabelsList().stream()
+        .map(Labels::key)
+        .distinct()
+        .forEach(scan.getFamiliesBuilder()::addKeys);
+    return column(scan(file, 1, scan), 0).stream().sorted().distinct().toList();
   }
 
   private static Region region(long start, long end, String name) {
@@ -142,7 +188,7 @@ class RegionFilesTest {
     List<TrackSlice> slices = new ArrayList<>();
     for (List<Region> regions : samples) {
       var staged = new StagedTrack(store.open(stage(regions).file()));
-      slices.add(new TrackSlice("gene", slices.size(), 0, staged.slice(0, 10)));
+      slices.add(new TrackSlice("gene", slices.size(), 0, staged.slice(0, Candidate.KEYS)));
     }
     return store.open(RegionFiles.build(slices, store).orElseThrow());
   }
