@@ -106,7 +106,6 @@ public class Peers implements AutoCloseable {
             .eventLoopGroup(NetworkThreads.GROUP)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .directExecutor()
-            .flowControlWindow(RpcServer.WINDOW_BYTES)
             .offloadExecutor(NAME_LOOK_UPS)
             .proxyDetector(_ -> null)
             .disableRetry()

@@ -19,9 +19,6 @@ public final class RpcServer implements AutoCloseable {
   /** An error's details travel as metadata. */
   static final int MAX_METADATA_BYTES = 1 << 20;
 
-  /** Fixed, because gRPC tunes a window by a ping for nearly every message on a quiet link. */
-  static final int WINDOW_BYTES = 2 << 20;
-
   private static final int KEEP_ALIVE_SECONDS = 60;
   private static final int STOP_SECONDS = 5;
 
@@ -39,7 +36,6 @@ public final class RpcServer implements AutoCloseable {
             .bossEventLoopGroup(NetworkThreads.GROUP)
             .workerEventLoopGroup(NetworkThreads.GROUP)
             .directExecutor()
-            .flowControlWindow(WINDOW_BYTES)
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
             .keepAliveTime(KEEP_ALIVE_SECONDS, SECONDS)
