@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
 final class StatusCommand implements Callable<Integer> {
   private static final Call STATUS = Call.get("/v1/status");
   private static final int RANGES_SHOWN = 20;
+  private static final int REPLICAS_SHOWN = 4;
 
   @Option(names = "--json", description = "Print all of it as JSON.")
   private boolean json;
@@ -84,7 +85,7 @@ final class StatusCommand implements Callable<Integer> {
                         r.files(),
                         size(r.bytes()),
                         r.available(),
-                        String.join(" ", r.replicas())))
+                        some(r.replicas())))
             .toList());
     if (status.ranges().size() > RANGES_SHOWN) {
       System.out.printf(
@@ -109,5 +110,11 @@ final class StatusCommand implements Callable<Integer> {
 
   private static String size(long bytes) {
     return "%,.1f MB".formatted(bytes / 1e6);
+  }
+
+  private static String some(List<String> nodes) {
+    int shown = Math.min(REPLICAS_SHOWN, nodes.size());
+    String names = String.join(" ", nodes.subList(0, shown));
+    return shown == nodes.size() ? names : "%s and %,d more".formatted(names, nodes.size() - shown);
   }
 }

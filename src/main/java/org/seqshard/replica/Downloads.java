@@ -17,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.net.Calls;
 import org.seqshard.net.Peers;
@@ -33,18 +34,23 @@ record Downloads(Peers peers, Predicate<String> isUp) {
   private static final int SHOWN_FAILURES = 3;
   private static final int LIVENESS_POLL_MILLIS = 200;
 
-  void read(String source, FileRef file, long from, Consumer<ByteBuffer> sink) {
+  void read(String source, FileRef file, long from, boolean urgent, Consumer<ByteBuffer> sink) {
     Queue<CompletableFuture<FileChunk>> asked = new ArrayDeque<>();
     long offset = from;
     while (offset < file.getBytes() || !asked.isEmpty()) {
       for (; offset < file.getBytes() && asked.size() < CHUNKS_IN_FLIGHT; offset += CHUNK_BYTES) {
-        var request = ChunkRequest.newBuilder().setFile(file).setOffset(offset).build();
+        var request =
+            ChunkRequest.newBuilder().setFile(file).setOffset(offset).setUrgent(urgent).build();
         var stub =
             FileTransferGrpc.newStub(peers.channel(source))
                 .withDeadlineAfter(CHUNK_DEADLINE_SECONDS, SECONDS);
         asked.add(Calls.ask(source, reply -> stub.readChunk(request, reply)));
       }
-      sink.accept(awaitWhileUp(source, asked.remove()).getData().asReadOnlyByteBuffer());
+      ByteBuffer chunk = awaitWhileUp(source, asked.remove()).getData().asReadOnlyByteBuffer();
+      if (!urgent) {
+        Foreground.giveWay(chunk.remaining());
+      }
+      sink.accept(chunk);
     }
   }
 

@@ -24,7 +24,7 @@ import org.seqshard.wire.SpreadRequest;
 
 /** Gets files from the nodes that have them to a node that should. Thread-safe. */
 public final class FileCopy {
-  /** With three chunks in flight each, these hold 24 MiB. */
+  /** With three chunks in flight each, these hold 6 MiB. */
   private static final int MAX_PULLS = 8;
 
   private static final int MAX_BACKGROUND_PULLS = 2;
@@ -91,7 +91,7 @@ public final class FileCopy {
     downloads.trySources(
         file,
         sources,
-        source -> downloads.read(source, file, delivered.get(), counting.andThen(sink)));
+        source -> downloads.read(source, file, delivered.get(), false, counting.andThen(sink)));
   }
 
   void fetchHere(FetchRequest request) {
@@ -102,23 +102,22 @@ public final class FileCopy {
             .map(
                 file ->
                     CompletableFuture.runAsync(
-                        () -> pull(file, sources, request.getBackground()),
-                        Thread::startVirtualThread))
+                        () -> pull(file, sources, request), Thread::startVirtualThread))
             .toArray(CompletableFuture<?>[]::new);
     Calls.await(CompletableFuture.allOf(copies));
   }
 
-  private void pull(FileRef file, List<String> sources, boolean background) {
+  private void pull(FileRef file, List<String> sources, FetchRequest request) {
     if (store.holds(file)) {
       return;
     }
-    Semaphore turn = background ? backgroundPulls : pulls;
+    Semaphore turn = request.getBackground() ? backgroundPulls : pulls;
     turn.acquireUninterruptibly();
     Lock lock = files.get(file.getName());
     lock.lock();
     try {
       if (!store.holds(file)) {
-        downloads.trySources(file, sources, source -> download(file, source, background));
+        downloads.trySources(file, sources, source -> download(file, source, request));
       }
     } finally {
       lock.unlock();
@@ -126,14 +125,15 @@ public final class FileCopy {
     }
   }
 
-  private void download(FileRef file, String source, boolean background) {
+  private void download(FileRef file, String source, FetchRequest request) {
     try (var pending = store.receive()) {
       downloads.read(
           source,
           file,
           0,
+          request.getUrgent(),
           chunk -> {
-            if (background) {
+            if (request.getBackground()) {
               backgroundRate.acquire(chunk.remaining());
             }
             pending.write(chunk);

@@ -3,6 +3,7 @@ package org.seqshard.replica;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.StreamObserver;
 import java.lang.foreign.MemorySegment;
+import org.seqshard.common.Foreground;
 import org.seqshard.net.Calls;
 import org.seqshard.store.FileFormat;
 import org.seqshard.store.FileStore;
@@ -15,7 +16,8 @@ import org.seqshard.wire.FileTransferGrpc;
 
 /** Serves this node's files to others, and fetches files when told to. */
 public final class FileService extends FileTransferGrpc.FileTransferImplBase {
-  static final int CHUNK_BYTES = 1 << 20;
+  /** A query can be behind the chunks in flight on the same connection, so they are small. */
+  static final int CHUNK_BYTES = 256 << 10;
 
   private final FileCopy copy;
   private final FileStore store;
@@ -49,6 +51,9 @@ public final class FileService extends FileTransferGrpc.FileTransferImplBase {
     MemorySegment rest = file.whole().asSlice(request.getOffset());
     // A copy, so that a slow disk stalls this thread and not a network thread.
     byte[] data = rest.asSlice(0, Math.min(CHUNK_BYTES, rest.byteSize())).toArray(FileFormat.BYTE);
+    if (!request.getUrgent()) {
+      Foreground.giveWay(data.length);
+    }
     return FileChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
   }
 }

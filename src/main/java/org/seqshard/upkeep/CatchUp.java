@@ -70,7 +70,7 @@ record CatchUp(Catalog catalog, FileStore store, Holders holders, Tasks tasks) {
   private Range fetch(Survey survey, Range range) {
     List<String> sources = new ArrayList<>(survey.live(range));
     sources.sort(Placement.byLot(survey.self().hashCode() + range.getId()));
-    var _ = holders.of(survey.state(), List.of(survey.self()), range.getFilesList(), sources);
+    var _ = holders.of(survey, List.of(survey.self()), range, sources);
     return range;
   }
 }

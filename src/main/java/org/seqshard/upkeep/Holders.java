@@ -24,9 +24,15 @@ import org.seqshard.wire.SpreadRequest;
  * rate. The command must carry the state's index as its claim.
  */
 record Holders(Catalog catalog, FileCopy copy) {
-  /** All of the nodes. */
-  List<Holder> of(CatalogState state, List<String> nodes, List<FileRef> files, List<String> from) {
-    FetchRequest request = request(state, files).addAllSources(from).build();
+  /** All of the nodes, for the range's files. */
+  List<Holder> of(Survey survey, List<String> nodes, Range range, List<String> from) {
+    CatalogState state = survey.state();
+    long sound = survey.live(range).stream().filter(node -> !nodes.contains(node)).count();
+    FetchRequest request =
+        request(state, range.getFilesList())
+            .addAllSources(from)
+            .setUrgent(sound < state.settings().getMinCopies())
+            .build();
     Function<String, Holder> hold =
         node -> {
           copy.fetch(node, request);
@@ -72,10 +78,10 @@ record Holders(Catalog catalog, FileCopy copy) {
   }
 
   /** Makes the node a replica of the range. */
-  void add(CatalogState state, String node, Range range, List<String> from) {
+  void add(Survey survey, String node, Range range, List<String> from) {
     try (var _ = catalog.pin()) {
-      var _ = of(state, List.of(node), range.getFilesList(), from);
-      announce(state, node, List.of(range));
+      var _ = of(survey, List.of(node), range, from);
+      announce(survey.state(), node, List.of(range));
     }
   }
 

@@ -57,6 +57,6 @@ record Repairs(Holders holders, Tasks tasks) {
       // Former replicas keep the files of a thin range, and may have all of them between them.
       sources = survey.state().nodes().keySet().stream().filter(survey.placement()::isUp).toList();
     }
-    holders.add(survey.state(), node, range, sources);
+    holders.add(survey, node, range, sources);
   }
 }

@@ -76,7 +76,7 @@ final class Scrub {
 
   private void replace(Survey survey, Range range) {
     try {
-      holders.of(survey.state(), List.of(survey.self()), range.getFilesList(), survey.live(range));
+      holders.of(survey, List.of(survey.self()), range, survey.live(range));
       LOG.info("Range {} is whole again on this node", range.getId());
     } catch (SeqshardException e) {
       LOG.warn("This node is no longer a replica of range {}. {}", range.getId(), e.getMessage());

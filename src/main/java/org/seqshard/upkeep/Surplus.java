@@ -49,7 +49,7 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
             tasks.run(
                 range,
                 "spreading hot range %d to %s".formatted(range.getId(), node),
-                () -> holders.add(survey.state(), node, range, whole.reversed())));
+                () -> holders.add(survey, node, range, whole.reversed())));
     return helper.isPresent();
   }
 
@@ -60,8 +60,7 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
         DropReplica.newBuilder()
             .setRange(range.getId())
             .addAllNodes(nodes)
-            .addAllKeepers(
-                holders.of(survey.state(), keepers, range.getFilesList(), survey.live(range)));
+            .addAllKeepers(holders.of(survey, keepers, range, survey.live(range)));
     catalog.submit(Command.newBuilder().setDropReplica(drop)).orThrow();
   }
 }
