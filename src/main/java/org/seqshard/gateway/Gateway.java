@@ -6,11 +6,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.gateway.MissingRanges.Example;
 import org.seqshard.net.Peers;
 import org.seqshard.plan.Dataset;
@@ -60,7 +62,7 @@ public final class Gateway {
       Cancellation cancellation,
       DoubleConsumer charge) {
     Layout layout = layout(state);
-    Scatter.Context context = context(layout, dataset, cancellation);
+    Scatter.Context context = context(layout, dataset, cancellation, MissingRanges::error);
     return new ClusterEngine(
         dataset,
         new ScanRunner(layout, dataset, state.settings().getStride(), search, context, charge),
@@ -71,16 +73,21 @@ public final class Gateway {
   public void requireReachable(CatalogState state) {
     Layout layout = layout(state);
     Scatter.rollCall(
-        layout.routes().toList(), context(layout, state.dataset(), new Cancellation()));
+        layout.routes().toList(),
+        context(layout, state.dataset(), new Cancellation(), MissingRanges::withoutMajority));
   }
 
-  private Scatter.Context context(Layout layout, Dataset dataset, Cancellation cancellation) {
+  private Scatter.Context context(
+      Layout layout,
+      Dataset dataset,
+      Cancellation cancellation,
+      BiFunction<List<Route>, Example, SeqshardException> error) {
     var directories = new Directories(layout, direct(cancellation));
     return new Scatter.Context(
         hedges,
         maxFanOut,
         cancellation,
-        routes -> MissingRanges.error(routes, Example.find(dataset, directories)));
+        routes -> error.apply(routes, Example.find(dataset, directories)));
   }
 
   /** For work that is itself part of a scatter: it uses no relay, and looks up no loci. */

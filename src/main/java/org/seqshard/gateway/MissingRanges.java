@@ -49,6 +49,17 @@ final class MissingRanges {
   private MissingRanges() {}
 
   static SeqshardException error(List<Route> routes, Example example) {
+    return error("No replica answers for %d of the ranges that the query needs", routes, example);
+  }
+
+  /** With no version to read, a query is not planned, so which ranges it needs is not known. */
+  static SeqshardException withoutMajority(List<Route> routes, Example example) {
+    return error(
+        "No query can run, as most of the catalog's voters are out of reach. Also, no replica answers for %d of the cluster's ranges",
+        routes, example);
+  }
+
+  private static SeqshardException error(String opening, List<Route> routes, Example example) {
     List<Map<String, Object>> named =
         routes.stream().map(route -> describe(route.range(), example)).toList();
     String some =
@@ -58,7 +69,7 @@ final class MissingRanges {
             .collect(Collectors.joining("; "));
     return new SeqshardException(
         ErrorCode.RANGES_UNAVAILABLE,
-        "No replica answers for %d of the ranges that the query needs: %s%s. Bring those nodes back."
+        (opening + ": %s%s. Bring those nodes back.")
             .formatted(named.size(), some, named.size() > RANGES_IN_MESSAGE ? "; ..." : ""),
         Map.of("missing_ranges", named),
         null);

@@ -51,9 +51,10 @@ public final class Harness {
           run.record(
               target,
               true,
-              (recorder, duration) ->
+              (workload, recorder, duration) ->
                   new Nemesis(
                           cluster,
+                          workload,
                           new Inspector(target.admin(), recorder),
                           new SplittableRandom(run.seed))
                       .rage(kinds, duration));
@@ -71,7 +72,7 @@ public final class Harness {
       @Option(names = "--ca", defaultValue = "${env:SEQSHARD_CA}") @Nullable Path authority)
       throws Exception {
     try (var target = new Target(new Client(urls, token, authority), authority)) {
-      return Run.judge(run.record(target, false, (_, duration) -> Thread.sleep(duration)));
+      return Run.judge(run.record(target, false, (_, _, duration) -> Thread.sleep(duration)));
     }
   }
 

@@ -32,7 +32,8 @@ final class Run {
 
   /** Returns once the faults are over. */
   interface Faults {
-    void happen(Recorder recorder, Duration duration) throws IOException, InterruptedException;
+    void happen(Workload workload, Recorder recorder, Duration duration)
+        throws IOException, InterruptedException;
   }
 
   Path record(Target target, boolean faultsKnown, Faults faults)
@@ -44,7 +45,7 @@ final class Run {
       recorder.add(run);
       workload.start();
       System.err.printf("Seed %d. Faults for %d s from now.%n", seed, seconds);
-      faults.happen(recorder, Duration.ofSeconds(seconds));
+      faults.happen(workload, recorder, Duration.ofSeconds(seconds));
       workload.finish();
       recorder.add(new Event.Ended(recorder.now()));
     }

@@ -45,6 +45,7 @@ class OutageTest {
       SeqshardException refusal = refusalOnceAlone(cluster);
 
       assertEquals(ErrorCode.RANGES_UNAVAILABLE, refusal.code());
+      assertTrue(refusal.getMessage().startsWith("No query can run"), refusal.getMessage());
       assertEquals(
           cluster.status().ranges().stream()
               .filter(r -> r.available() == 0)

@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.seqshard.catalog.Tokens;
+import org.seqshard.cli.local.Ports;
 import org.seqshard.client.Client;
 import org.seqshard.client.Readiness;
 import org.seqshard.common.OwnerOnly;
@@ -24,6 +26,7 @@ public final class Cluster implements AutoCloseable {
       List.of("--create", "--range-bytes=500000", "--bin-radius=512", "--halo=256");
 
   private final List<Machine> machines = new ArrayList<>();
+  private final Path app;
   private final Path dir;
   private final boolean isolated;
 
@@ -34,6 +37,7 @@ public final class Cluster implements AutoCloseable {
    * @param isolated whether each node gets a network and a disk of its own, and so TLS
    */
   public Cluster(Path app, Path dir, int nodes, int port, boolean isolated) throws IOException {
+    this.app = app;
     this.dir = Files.createDirectories(dir).toAbsolutePath();
     this.isolated = isolated;
     if (Files.exists(dir.resolve("secret"))) {
@@ -45,7 +49,7 @@ public final class Cluster implements AutoCloseable {
       String host = isolated ? Network.host(i) : Addresses.LOOPBACK;
       var addresses = new Addresses(host, host, port + i, port + nodes + i, isolated);
       List<String> command = new ArrayList<>(isolated ? Network.addHost(i) : List.of());
-      command.addAll(nodeCommand(app, addresses));
+      command.addAll(nodeCommand(addresses));
       machines.add(new Machine(i, addresses, this.dir.resolve("node-" + i), command));
       if (isolated) {
         machines.getLast().disk().create();
@@ -54,7 +58,7 @@ public final class Cluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  private List<String> nodeCommand(Path app, Addresses addresses) {
+  private List<String> nodeCommand(Addresses addresses) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + app.resolve("jvm/all.options"));
@@ -76,7 +80,11 @@ public final class Cluster implements AutoCloseable {
 
   /** Returns once all nodes serve. */
   public Target found() throws IOException {
-    machines.getFirst().start(FOUNDING);
+    List<String> founding = new ArrayList<>(FOUNDING);
+    if (machines.size() == 1) {
+      founding.add("--copies=1");
+    }
+    machines.getFirst().start(founding);
     startAll();
     Path authority = isolated ? copyAuthority() : null;
     var client =
@@ -111,14 +119,30 @@ public final class Cluster implements AutoCloseable {
   }
 
   void startAll() {
-    for (Machine machine : machines) {
-      machine.start(
-          without(List.of(machine)).stream().map(m -> "--join=" + m.addresses().name()).toList());
-    }
+    machines.forEach(this::start);
+  }
+
+  void start(Machine machine, String... options) {
+    Stream<String> seeds =
+        without(List.of(machine)).stream().map(m -> "--join=" + m.addresses().name());
+    machine.start(Stream.concat(seeds, Stream.of(options)).toList());
+  }
+
+  Path newFolder(String prefix) throws IOException {
+    return Files.createTempDirectory(dir, prefix);
+  }
+
+  /** Another cluster, of one node, from the same build. */
+  Cluster spare() throws IOException {
+    return new Cluster(app, newFolder("spare"), 1, Ports.freeBlock(2), false);
   }
 
   @Override
   public void close() {
+    if (isolated) {
+      // A process cannot end while it waits for a frozen disk.
+      machines.forEach(machine -> machine.disk().thaw());
+    }
     machines.forEach(Machine::kill);
   }
 }

@@ -18,6 +18,16 @@ record Disk(Path mountPoint) {
     Shell.run("! fallocate -l 1G \"$1/filler\"", mountPoint);
   }
 
+  /** Every write then waits, for as long as it takes. */
+  void freeze() {
+    Shell.run("mountpoint -q \"$1\"; fsfreeze --freeze \"$1\"", mountPoint);
+  }
+
+  /** If it is frozen. */
+  void thaw() {
+    Shell.run("if mountpoint -q \"$1\"; then fsfreeze --unfreeze \"$1\" || :; fi", mountPoint);
+  }
+
   void free() {
     Shell.run("rm \"$1/filler\"", mountPoint);
   }

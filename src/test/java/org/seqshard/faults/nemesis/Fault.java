@@ -13,8 +13,11 @@ public enum Fault {
   LOSE_UNTIL_REPAIRED(Reach.ONE),
   ROLL_BACK(Reach.ONE),
   DAMAGE_FILES(Reach.ONE),
+  FLIP_BITS(Reach.ONE),
   DAMAGE_CATALOG(Reach.ONE),
   DRAIN_AND_WIPE(Reach.ONE),
+  FLOOD(Reach.ONE),
+  KILL_DURING_BACKUP(Reach.ONE),
   KILL_TWO(Reach.TWO),
   PAUSE_TWO(Reach.TWO),
   KILL_TWO_WIPE_ONE(Reach.TWO),
@@ -22,6 +25,7 @@ public enum Fault {
   KILL_ALL(Reach.ALL),
   KILL_ALL_WIPE_ONE(Reach.ALL),
   KILL_ALL_ROLL_ONE_BACK(Reach.ALL),
+  KILL_ALL_RECOVER_WITHOUT_ONE(Reach.ALL),
   ROLL_BACK_BESIDE_STALE(Reach.ALL),
   STORM(Reach.ALL),
   // The rest need isolated nodes.
@@ -29,6 +33,7 @@ public enum Fault {
   ONE_WAY_PACKETS(Reach.ONE),
   ONE_WAY_CALLS(Reach.ONE),
   FULL_DISK(Reach.ONE),
+  HUNG_DISK(Reach.ONE),
   POWER_LOSS(Reach.ONE),
   CUT_ONE_LINK(Reach.TWO),
   CUT_OFF_TWO(Reach.TWO),
@@ -97,6 +102,14 @@ public enum Fault {
         Damage.inflict(victim, "files", 12, scene.random());
         scene.lingerUpTo(4);
       }
+      case FLIP_BITS -> {
+        Damage.flipSilently(victim, 12, scene.random());
+        scene.lingerUpTo(10);
+      }
+      case FLOOD -> Plots.flood(scene);
+      case KILL_DURING_BACKUP -> Plots.killDuringBackup(scene);
+      case KILL_ALL_RECOVER_WITHOUT_ONE -> Plots.recoverWithoutOne(scene);
+      case HUNG_DISK -> Plots.hangDisk(scene);
       case DAMAGE_CATALOG -> {
         victim.kill();
         Damage.inflict(victim, "catalog", 2, scene.random());

@@ -88,6 +88,15 @@ final class Machine {
     stop("KILL");
   }
 
+  /** For a fault after which the process may rightly have ended itself. */
+  void killUnlessEnded() {
+    if (process != null) {
+      note("KILL");
+      process.destroyForcibly().onExit().join();
+      process = null;
+    }
+  }
+
   void wipe() {
     note("wipe");
     Shell.run("rm -rf \"$1\"", folder());

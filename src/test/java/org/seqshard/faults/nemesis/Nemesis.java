@@ -12,9 +12,11 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.faults.workload.Inspector;
+import org.seqshard.faults.workload.Workload;
 
 /** Deals faults from a shuffled deck, each once the cluster has recovered from the last. */
-public record Nemesis(Cluster cluster, Inspector inspector, SplittableRandom random) {
+public record Nemesis(
+    Cluster cluster, Workload workload, Inspector inspector, SplittableRandom random) {
   private static final Pattern LEADS = Pattern.compile("(?m)^seqshard_leader 1");
 
   /** Stops early if the cluster does not recover, since one more fault might rightly lose data. */
@@ -47,7 +49,7 @@ public record Nemesis(Cluster cluster, Inspector inspector, SplittableRandom ran
     long start = recorder.now();
     System.err.printf("%4d s  %s %s %s%n", start / 1_000_000, fault, nodes, detail);
     cluster.machines().forEach(machine -> machine.note(fault + " " + nodes));
-    fault.inflict(new Scene(cluster, victims, random.split(), inspector));
+    fault.inflict(new Scene(cluster, victims, random.split(), inspector, workload));
     for (Machine machine : machines) {
       machine
           .death()

@@ -1,8 +1,13 @@
 package org.seqshard.faults.nemesis;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.seqshard.client.Call;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.faults.workload.Backup;
 import org.seqshard.faults.workload.Inspector;
+import org.seqshard.faults.workload.Target;
 
 /** Faults of several steps. */
 final class Plots {
@@ -63,6 +68,58 @@ final class Plots {
     scene.cluster().startAll();
     scene.lingerUpTo(30);
     informed.forEach(machine -> machine.signal("CONT"));
+  }
+
+  static void flood(Scene scene) {
+    int refused = scene.workload().flood(scene.victim().index(), scene.random());
+    scene.victim().note(refused + " queries of the flood were refused");
+  }
+
+  /** The backup loses a source, and changes and merges go on while it lies unread. */
+  static void killDuringBackup(Scene scene) {
+    try (Cluster spare = scene.cluster().spare()) {
+      var backup = new Backup(scene.cluster().newFolder("backup"));
+      backup.take(
+          scene.inspector().client(),
+          scene.others().getFirst().index(),
+          () -> {
+            scene.victim().kill();
+            scene.lingerUpTo(16);
+          });
+      try (Target restored = spare.found()) {
+        long version = backup.restoreTo(restored.admin());
+        scene.workload().readRestored(restored.admin(), version, scene.random());
+      }
+    } catch (IOException | UncheckedIOException | SeqshardException e) {
+      scene.report("a backup and its restore", List.of(e.toString()));
+    }
+  }
+
+  /** All restart but one, which is gone for good and later replaced by an empty machine. */
+  static void recoverWithoutOne(Scene scene) {
+    Cluster cluster = scene.cluster();
+    List<Machine> rest = cluster.without(List.of(scene.victim()));
+    scene.killVictims();
+    scene.victim().wipe();
+    cluster.start(rest.getFirst(), "--recover");
+    rest.forEach(cluster::start);
+    scene.awaitChanges("a start with --recover");
+    cluster.startAll();
+    scene.inspector().awaitWhole("the return of a voter that was given up");
+    // The flag must not outlast its use.
+    rest.getFirst().kill();
+  }
+
+  static void hangDisk(Scene scene) {
+    Machine victim = scene.victim();
+    victim.disk().freeze();
+    try {
+      scene.lingerUpTo(8);
+      scene.awaitChanges("a hung disk");
+    } finally {
+      victim.disk().thaw();
+    }
+    victim.killUnlessEnded();
   }
 
   /** Faults that overlap, with no time to recover. None destroys anything that was synced. */

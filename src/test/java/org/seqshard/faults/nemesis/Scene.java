@@ -4,11 +4,19 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.seqshard.faults.history.Event;
+import org.seqshard.faults.history.Recorder;
 import org.seqshard.faults.workload.Inspector;
+import org.seqshard.faults.workload.Workload;
 import org.seqshard.server.routes.ClusterStatus;
 
 /** What one fault has to work with. */
-record Scene(Cluster cluster, List<Machine> victims, SplittableRandom random, Inspector inspector) {
+record Scene(
+    Cluster cluster,
+    List<Machine> victims,
+    SplittableRandom random,
+    Inspector inspector,
+    Workload workload) {
   Machine victim() {
     return victims.getFirst();
   }
@@ -51,6 +59,20 @@ record Scene(Cluster cluster, List<Machine> victims, SplittableRandom random, In
       victim().signal("CONT");
       lingerUpTo(8);
     }
+  }
+
+  /** Records something that must hold, with its problems if it does not. */
+  void report(String what, List<String> problems) {
+    Recorder recorder = inspector.recorder();
+    recorder.add(new Event.Inspected(recorder.now(), what, problems));
+  }
+
+  /** Until the writers have had a few more changes acknowledged. */
+  void awaitChanges(String occasion) {
+    long wanted = workload.newestVersion() + 6;
+    inspector.await(
+        occasion,
+        () -> workload.newestVersion() >= wanted ? List.of() : List.of("Changes are held up."));
   }
 
   void awaitRepairWithoutVictim() {

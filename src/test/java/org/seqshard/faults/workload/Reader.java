@@ -33,6 +33,13 @@ record Reader(Session session, SplittableRandom random) {
    * @param dawdle how long to leave the body unread, so that a fault can catch it on its way
    */
   boolean ask(int node, String sql, @Nullable Long at, Duration dawdle, boolean healed) {
+    Event.Asked asked = send(node, sql, at, dawdle, healed);
+    session.recorder().add(asked);
+    return asked.failure() == null;
+  }
+
+  /** Records nothing. */
+  Event.Asked send(int node, String sql, @Nullable Long at, Duration dawdle, boolean healed) {
     String search = pick(SEARCHES);
     Call call =
         Client.queryCall(sql)
@@ -52,13 +59,10 @@ record Reader(Session session, SplittableRandom random) {
       failure = Failure.of(e);
     }
     long end = session.recorder().now();
-    session
-        .recorder()
-        .add(new Event.Asked(start, end, node, sql, search, at, healed, version, rows, failure));
-    return failure == null;
+    return new Event.Asked(start, end, node, sql, search, at, healed, version, rows, failure);
   }
 
-  private String pick(List<String> choices) {
+  String pick(List<String> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 }

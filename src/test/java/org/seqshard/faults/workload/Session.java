@@ -10,4 +10,8 @@ import org.seqshard.faults.history.Recorder;
  *
  * @param newest the highest version that any has heard of
  */
-record Session(Client client, Recorder recorder, Genomes genomes, LongAccumulator newest) {}
+record Session(Client client, Recorder recorder, Genomes genomes, LongAccumulator newest) {
+  Session through(Client other) {
+    return new Session(other, recorder, genomes, newest);
+  }
+}

@@ -2,6 +2,7 @@ package org.seqshard.faults.workload;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.collect.Iterables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Genomes;
 import org.seqshard.faults.history.Recorder;
+import org.seqshard.server.routes.UserRoutes;
 
 /** Runs all the clients at once. */
 public final class Workload implements AutoCloseable {
@@ -29,6 +31,7 @@ public final class Workload implements AutoCloseable {
   private static final Duration PROBE_GAP = Duration.ofMillis(200);
   private static final int CLEAN_UP_SECONDS = 100;
 
+  private final Target target;
   private final Session session;
   private final Inspector inspector;
   private final SplittableRandom random;
@@ -46,6 +49,7 @@ public final class Workload implements AutoCloseable {
   private volatile boolean stopped;
 
   public Workload(Target target, Recorder recorder, Event.Began run) {
+    this.target = target;
     Client client = target.admin();
     session = new Session(client, recorder, new Genomes(run), new LongAccumulator(Math::max, 0));
     inspector = new Inspector(client, recorder);
@@ -132,6 +136,28 @@ public final class Workload implements AutoCloseable {
                 goesOn = step.getAsBoolean();
               }
             }));
+  }
+
+  /** Has a new user flood a node. Returns how many of its queries were refused as overloaded. */
+  public int flood(int node, SplittableRandom dice) {
+    Call add = Call.post("/v1/users").with("name", "flood" + dice.nextInt(1 << 30));
+    String token = session.client().send(add).json(UserRoutes.Granted.class).token();
+    try (Client client = target.withToken(token)) {
+      return new Flood(session.through(client), questions, node, dice).run();
+    }
+  }
+
+  /** Asks every question of a sound cluster that was restored from a backup of this version. */
+  public void readRestored(Client restored, long version, SplittableRandom dice) {
+    var reader = new Reader(session.through(restored), dice);
+    for (String sql : Iterables.concat(questions.light(), questions.heavy())) {
+      reader.ask(0, sql, version, Duration.ZERO, true);
+    }
+  }
+
+  /** The highest version that any client has heard of. */
+  public long newestVersion() {
+    return session.newest().get();
   }
 
   /** Once the faults have ended: lets the clients finish, then reads everything on every node. */
