@@ -25,11 +25,11 @@ public final class Leases {
     leases.put(state.epoch(), lease(state));
   }
 
-  public void hear(String voter, Forecast forecast, long sent, long received) {
-    testimonies.computeIfAbsent(voter, _ -> new Testimony()).add(forecast, sent, received);
+  public void hear(String voter, Forecast forecast, Moment spoken) {
+    testimonies.computeIfAbsent(voter, _ -> new Testimony()).add(forecast, spoken);
     leases.replaceAll((_, lease) -> lease(lease.state()));
     leases.values().stream()
-        .filter(lease -> lease.from() <= received)
+        .filter(lease -> lease.from() <= spoken.latestNanos())
         .map(lease -> lease.state().epoch())
         .max(Long::compare)
         .ifPresent(shown -> leases.headMap(shown).clear());

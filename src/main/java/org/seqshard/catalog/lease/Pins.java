@@ -15,7 +15,6 @@ import org.seqshard.wire.Forecast;
 
 /** Hands out pins, and makes a query wait in the rare moments that no lease covers. Thread-safe. */
 public final class Pins {
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   /** A longer wait was this process being paused, which says nothing about the voters. */
@@ -39,8 +38,11 @@ public final class Pins {
   }
 
   /** The times are System.nanoTime's. */
-  public synchronized void hear(String voter, Forecast forecast, long sent, long received) {
-    leases.hear(voter, forecast, sent - origin, received - origin);
+  public synchronized void hear(String voter, Forecast forecast, Moment spoken) {
+    leases.hear(
+        voter,
+        forecast,
+        new Moment(spoken.earliestNanos() - origin, spoken.latestNanos() - origin));
     notifyAll();
   }
 
@@ -50,7 +52,7 @@ public final class Pins {
   }
 
   /** A pin on this epoch or a later one. Throws NO_QUORUM, at once if the last try did too. */
-  public synchronized Pin pin(long epoch) {
+  public synchronized Pin pin(long epoch, long patienceNanos) {
     long began = now();
     long waited = 0;
     while (true) {
@@ -62,10 +64,10 @@ public final class Pins {
       if (state.isPresent()) {
         return hold(state.get());
       }
-      if (waited > PATIENCE_NANOS) {
+      if (waited > patienceNanos) {
         gaveUpAt = now;
       }
-      if (waited > PATIENCE_NANOS || (gaveUpAt >= 0 && !leases.reachPast(gaveUpAt))) {
+      if (waited > patienceNanos || (gaveUpAt >= 0 && !leases.reachPast(gaveUpAt))) {
         throw new SeqshardException(
             ErrorCode.NO_QUORUM,
             "This node cannot reach a majority of the catalog's voters, so it cannot tell which"

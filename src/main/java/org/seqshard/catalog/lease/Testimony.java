@@ -5,27 +5,24 @@ import java.util.TreeMap;
 import org.seqshard.wire.Forecast;
 
 /**
- * What one voter is sure to show, by this node's clock. It spoke at some moment between the sending
- * of a call and its reply, so each bound takes the worse end, and the best call so far wins.
+ * What one voter is sure to show, by this node's clock. Each bound takes the worse end of the
+ * moment at which it spoke, and the best forecast so far wins.
  */
 final class Testimony {
-  /** Clocks need not agree, but their rates must, to within one part in this many. */
-  private static final long DRIFT = 100;
-
   private static final int EPOCHS_KEPT = 16;
 
   private final NavigableMap<Long, Long> atLeastFrom = new TreeMap<>();
   private final NavigableMap<Long, Long> atMostUntil = new TreeMap<>();
 
-  void add(Forecast forecast, long sent, long received) {
+  void add(Forecast forecast, Moment spoken) {
     int steps = forecast.getStepsCount();
     for (int i = 0; i < steps; i++) {
       long epoch = forecast.getSteps(i).getEpoch();
       long starts = forecast.getSteps(i).getInNanos();
       long ends =
           i + 1 < steps ? forecast.getSteps(i + 1).getInNanos() : forecast.getHorizonNanos();
-      atLeastFrom.merge(epoch, received + starts + starts / DRIFT, Math::min);
-      atMostUntil.merge(epoch, sent + ends - ends / DRIFT, Math::max);
+      atLeastFrom.merge(epoch, spoken.plus(starts).latestNanos(), Math::min);
+      atMostUntil.merge(epoch, spoken.plus(ends).earliestNanos(), Math::max);
     }
     while (atLeastFrom.size() > EPOCHS_KEPT) {
       atLeastFrom.pollFirstEntry();

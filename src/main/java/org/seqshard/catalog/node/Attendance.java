@@ -1,25 +1,22 @@
 package org.seqshard.catalog.node;
 
 import com.google.common.hash.Hashing;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.wire.Absentees;
-import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Sighting;
 
-/** Whom one voter hears from, and which states they still read. Thread-safe. */
+/** Whom one voter hears of, and which states they still read. Thread-safe. */
 final class Attendance {
-  private static final long ROLL_NANOS = Duration.ofMillis(200).toNanos();
-
   private final LongSupplier clock;
-  private Map<Holder, Sighting> sightings = new HashMap<>();
+  private final Sightings sightings = new Sightings();
   private Roll roll = new Roll(Absentees.getDefaultInstance(), 0);
   private long rolledNanos;
-  private long rolledIndex;
-
-  private record Sighting(long nanos, long oldestIndex) {}
+  private boolean rolled;
 
   record Roll(Absentees absentees, long oldestIndexInUse) {}
 
@@ -27,38 +24,36 @@ final class Attendance {
     this.clock = nanoClock;
   }
 
-  synchronized Roll attend(Holder caller, long oldestIndexInUse, CatalogState state) {
+  synchronized Roll attend(List<Sighting> told, CatalogState state) {
     long now = clock.getAsLong();
     Pace pace = Pace.of(state);
     if (now - rolledNanos > pace.downAfterNanos() / 2) {
       // Nobody has called, not even this node, so it was paused or was no voter.
-      sightings.clear();
+      sightings.retain(Set.of());
     }
-    sightings.put(caller, new Sighting(now, oldestIndexInUse));
-    if (rolledIndex == 0 || now - rolledNanos > ROLL_NANOS) {
+    sightings.add(told, now);
+    if (!rolled || now - rolledNanos > pace.renewalNanos() / 2) {
       roll = call(state, now, pace.downAfterNanos());
       rolledNanos = now;
-      rolledIndex = state.index();
+      rolled = true;
     }
     return roll;
   }
 
-  /** A run that has not called yet gets its time to, and until then may be reading anything. */
   private Roll call(CatalogState state, long now, long downAfterNanos) {
-    Map<Holder, Sighting> kept = new HashMap<>();
+    Set<Long> boots = new HashSet<>();
     var absentees = Absentees.newBuilder();
     long oldest = state.index();
-    for (String node : state.nodes().keySet()) {
-      Holder run = state.holder(node);
-      Sighting last = sightings.getOrDefault(run, new Sighting(now, 0));
-      kept.put(run, last);
+    for (NodeRecord node : state.nodes().values()) {
+      boots.add(node.getBoot());
+      Sightings.Last last = sightings.last(node.getBoot(), now);
       if (now - last.nanos() > downAfterNanos) {
-        absentees.addNodes(run);
+        absentees.addBoots(node.getBoot());
       } else {
-        oldest = Math.min(oldest, last.oldestIndex());
+        oldest = Math.min(oldest, last.oldestIndexInUse());
       }
     }
-    sightings = kept;
+    sightings.retain(boots);
     long digest =
         Hashing.farmHashFingerprint64().hashBytes(absentees.build().toByteArray()).asLong();
     return new Roll(absentees.setDigest(digest).build(), oldest);

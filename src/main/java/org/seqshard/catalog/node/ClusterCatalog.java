@@ -44,12 +44,12 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(15);
   private static final Duration SEED_WAIT = Duration.ofMillis(200);
-  private static final Duration CHORE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
 
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(1, threads("catalog-watch"), new DiscardPolicy());
-  private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(2, threads("catalog-chores"));
+  private final ScheduledThreadPoolExecutor chores =
+      new ScheduledThreadPoolExecutor(2, threads("catalog-chores"), new DiscardPolicy());
   private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
   private final ExecutorService voting = Executors.newCachedThreadPool(threads("catalog-voter"));
   private final History history = new History();
@@ -91,9 +91,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     voter = new Voter(name, folder.seats(), peers, history);
     regrouping = new Regrouping(name, voter, peers);
     var roster = new Roster(this, peers, lostAfter);
-    keeper = new Keeper(history, voter, roster, regrouping);
+    keeper = new Keeper(name, history, voter, roster, regrouping);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
-    peerService = new PeerService(history, follower, voter, roster, applier);
+    var joins = new JoinBatches(submitter::send, voting);
+    peerService = new PeerService(history, follower, watch, joins, voter, roster, applier);
   }
 
   private static ThreadFactory threads(String name) {
@@ -112,7 +113,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     if (history.known().isEmpty() && voter.logged().isEmpty()) {
       discovery.newCluster(record).ifPresent(regrouping::found);
     }
-    var _ = chores.scheduleWithFixedDelay(keeper, 0, Keeper.INTERVAL.toMillis(), MILLISECONDS);
+    chores.execute(() -> keeper.run(chores));
     await("to hear of its cluster", this::hasState);
     timer.execute(watch::beat);
     long interval = CHORE_INTERVAL.toMillis();
@@ -139,7 +140,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   private boolean canBearAFault(long joinedIndex) {
     boolean votes = voter.seat().filter(Seat::isAdmitted).isPresent();
-    return watch.settledIndex() >= joinedIndex
+    return watch.hearing().settledIndex() >= joinedIndex
         && (votes || !current().voters().contains(record.getName()));
   }
 
@@ -168,8 +169,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private void stayInTouch() {
     try {
       CatalogState state = current();
+      // Made here while the version is not yet shown, so that no query waits for it.
+      var _ = state.dataset();
       folder.keep(state);
-      if (watch.takeLost()) {
+      if (watch.hearing().takeLost()) {
         discovery.askAround();
       }
       // A record of another boot is left alone: two processes must not take turns at one name.
@@ -198,12 +201,12 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
           ErrorCode.NO_QUORUM,
           "This node is starting or stopping, or waits for the catalog's voters. Try another node.");
     }
-    return watch.pins().pin(0);
+    return watch.pin(0);
   }
 
   @Override
   public CatalogState awaitIndex(long index) {
-    submitter.awaitIndex(index, watch::hurry);
+    submitter.awaitIndex(index, () -> watch.hurryTo(index));
     return current();
   }
 
@@ -216,12 +219,12 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public Duration downFor(String node) {
-    return watch.liveness().downFor(node, current());
+    return watch.hearing().liveness().downFor(node, current());
   }
 
   @Override
   public long oldestIndexInUse() {
-    return Math.min(watch.liveness().oldestIndexInUse(), watch.pins().oldestIndex());
+    return Math.min(watch.hearing().liveness().oldestIndexInUse(), watch.pins().oldestIndex());
   }
 
   @Override
@@ -237,6 +240,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    chores.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     chores.shutdown();
     voter.close();
     voting.shutdown();

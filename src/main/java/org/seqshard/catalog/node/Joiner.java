@@ -46,7 +46,9 @@ final class Joiner {
       long seen = state.nodes().getOrDefault(self.getName(), self).getJoinedIndex();
       var join = JoinNode.newBuilder().setNode(self.toBuilder().setJoinedIndex(seen));
       join.putAllHoldings(holdings(state));
-      submitter.send(Command.newBuilder().setJoinNodes(JoinNodes.newBuilder().addJoins(join)));
+      if (!submitter.handOver(join.build())) {
+        submitter.send(Command.newBuilder().setJoinNodes(JoinNodes.newBuilder().addJoins(join)));
+      }
       state = history.current();
     }
     return state;

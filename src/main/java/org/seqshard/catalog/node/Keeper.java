@@ -3,6 +3,8 @@ package org.seqshard.catalog.node;
 import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.raft.Committed;
 import org.seqshard.catalog.raft.Seat;
@@ -13,11 +15,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's recurring duties as a voter or the leader. They block, so they get their own thread. */
-final class Keeper implements Runnable {
-  static final Duration INTERVAL = Duration.ofMillis(200);
+final class Keeper {
+  private static final Duration INTERVAL = Duration.ofMillis(200);
+  private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
 
+  private final String name;
   private final Committed committed;
   private final Voter voter;
   private final Roster roster;
@@ -25,7 +29,8 @@ final class Keeper implements Runnable {
   private volatile boolean withoutLostVoters;
   private String lastFailure = "";
 
-  Keeper(Committed committed, Voter voter, Roster roster, Regrouping regrouping) {
+  Keeper(String name, Committed committed, Voter voter, Roster roster, Regrouping regrouping) {
+    this.name = name;
     this.committed = committed;
     this.voter = voter;
     this.roster = roster;
@@ -36,8 +41,18 @@ final class Keeper implements Runnable {
     withoutLostVoters = allowed;
   }
 
-  @Override
-  public void run() {
+  /** Schedules itself, for as long as the threads run. */
+  void run(ScheduledExecutorService threads) {
+    tryStep();
+    boolean idle =
+        !withoutLostVoters
+            && voter.seat().isEmpty()
+            && committed.known().filter(state -> !state.voters().contains(name)).isPresent();
+    long millis = (idle ? IDLE_INTERVAL : INTERVAL).toMillis();
+    var _ = threads.schedule(() -> run(threads), millis, TimeUnit.MILLISECONDS);
+  }
+
+  private void tryStep() {
     try {
       // A log's last entries may not be committed, so it serves only to find the other voters.
       committed.known().or(voter::logged).ifPresent(this::step);

@@ -1,17 +1,21 @@
 package org.seqshard.catalog.node;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.seqshard.catalog.CatalogState;
-import org.seqshard.wire.Absentees;
+import org.seqshard.catalog.node.Reports.Report;
 import org.seqshard.wire.GlanceReply;
-import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
 
 /**
  * What the voters say of the nodes. A node is down when most of the voters that answer miss it.
@@ -20,58 +24,54 @@ import org.seqshard.wire.Holder;
 final class Liveness {
   private final LongSupplier clock;
   private final Consumer<String> onReturn;
-  private final Map<String, Report> reports = new HashMap<>();
-  private volatile Map<String, Absence> absences = Map.of();
+  private volatile Map<Long, Long> absentSinceByBoot = Map.of();
   private volatile long oldestIndexInUse;
+  private Set<String> down = Set.of();
   private List<Long> countedDigests = List.of();
-
-  private record Report(long nanos, Absentees absentees, long oldestIndexInUse) {}
-
-  private record Absence(long boot, long sinceNanos) {}
 
   Liveness(LongSupplier nanoClock, Consumer<String> onReturn) {
     this.clock = nanoClock;
     this.onReturn = onReturn;
   }
 
-  synchronized Absentees absentees(String voter) {
-    Report last = reports.get(voter);
-    return last == null ? Absentees.getDefaultInstance() : last.absentees();
-  }
-
-  synchronized void hear(String voter, GlanceReply reply, CatalogState state) {
+  synchronized void review(Reports reports, CatalogState state) {
     long now = clock.getAsLong();
     long downAfter = Pace.of(state).downAfterNanos();
-    Absentees absentees = reply.hasAbsentees() ? reply.getAbsentees() : absentees(voter);
-    reports.put(voter, new Report(now, absentees, reply.getOldestIndexInUse()));
-    List<Report> fresh =
-        state.voters().stream()
-            .map(reports::get)
-            .filter(report -> report != null && now - report.nanos() < downAfter / 2)
-            .toList();
-    if (fresh.size() > state.voters().size() / 2) {
-      oldestIndexInUse = fresh.stream().mapToLong(Report::oldestIndexInUse).min().orElseThrow();
-      List<Long> digests = fresh.stream().map(report -> report.absentees().getDigest()).toList();
-      if (!digests.equals(countedDigests)) {
-        countedDigests = digests;
-        count(fresh, now - downAfter);
-      }
+    List<GlanceReply> replies =
+        reports.ofMajority(state, now - downAfter / 2).stream().map(Report::reply).toList();
+    if (replies.isEmpty()) {
+      return;
+    }
+    oldestIndexInUse =
+        replies.stream().mapToLong(GlanceReply::getOldestIndexInUse).min().orElseThrow();
+    List<Long> digests = replies.stream().map(reply -> reply.getAbsentees().getDigest()).toList();
+    if (!digests.equals(countedDigests)) {
+      countedDigests = digests;
+      count(replies, now - downAfter);
+      noteReturns(state);
     }
   }
 
-  private void count(List<Report> fresh, long lastHeardNanos) {
-    Multiset<Holder> missed = HashMultiset.create();
-    fresh.forEach(report -> missed.addAll(report.absentees().getNodesList()));
-    Map<String, Absence> next = new HashMap<>();
-    for (Holder run : missed.elementSet()) {
-      if (missed.count(run) > fresh.size() / 2) {
-        Absence before = absences.get(run.getNode());
-        boolean same = before != null && before.boot() == run.getBoot();
-        next.put(run.getNode(), same ? before : new Absence(run.getBoot(), lastHeardNanos));
+  private void count(List<GlanceReply> replies, long lastHeardNanos) {
+    Multiset<Long> missed = HashMultiset.create();
+    replies.forEach(reply -> missed.addAll(reply.getAbsentees().getBootsList()));
+    Map<Long, Long> next = new HashMap<>();
+    for (Long boot : missed.elementSet()) {
+      if (missed.count(boot) > replies.size() / 2) {
+        next.put(boot, absentSinceByBoot.getOrDefault(boot, lastHeardNanos));
       }
     }
-    absences.keySet().stream().filter(node -> !next.containsKey(node)).forEach(onReturn);
-    absences = next;
+    absentSinceByBoot = next;
+  }
+
+  private void noteReturns(CatalogState state) {
+    Set<String> before = down;
+    down =
+        state.nodes().values().stream()
+            .filter(node -> absentSinceByBoot.containsKey(node.getBoot()))
+            .map(NodeRecord::getName)
+            .collect(toSet());
+    Sets.difference(before, down).forEach(onReturn);
   }
 
   Duration downFor(String node, CatalogState state) {
@@ -79,10 +79,8 @@ final class Liveness {
     if (record == null) {
       return Duration.ofNanos(Long.MAX_VALUE);
     }
-    Absence absence = absences.get(node);
-    return absence == null || absence.boot() != record.getBoot()
-        ? Duration.ZERO
-        : Duration.ofNanos(clock.getAsLong() - absence.sinceNanos());
+    Long since = absentSinceByBoot.get(record.getBoot());
+    return since == null ? Duration.ZERO : Duration.ofNanos(clock.getAsLong() - since);
   }
 
   long oldestIndexInUse() {

@@ -5,24 +5,28 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import org.seqshard.catalog.CatalogState;
 
 /**
- * The catalog's intervals. They grow with the cluster, so that a voter answers at most 500 glances
- * a second however many nodes there are.
+ * The catalog's intervals. A cluster never goes back to the shorter ones, so a voter that restarts
+ * cannot have promised more than the delay that it then waits out.
  *
  * @param leaseNanos how long a voter waits before it shows an epoch, and so how long a lease lasts
  */
-record Pace(long leaseNanos) {
-  private static final long LEASE_MILLIS = 600;
-  private static final long LEASE_MILLIS_PER_NODE = 3;
-  private static final long LEAST_DOWN_AFTER_NANOS = MILLISECONDS.toNanos(3_000);
+record Pace(long leaseNanos, long renewalNanos, long downAfterNanos, long patienceNanos) {
+  /** Renews late, since a lease that does run out costs only one round trip. */
+  private static final Pace SMALL = ofMillis(600, 400, 3_000, 2_000);
 
-  static Pace of(CatalogState state) {
-    int nodes = state.nodes().size();
-    return new Pace(MILLISECONDS.toNanos(LEASE_MILLIS + LEASE_MILLIS_PER_NODE * nodes));
+  /** A forecast is up to one renewal old at a relay and two beyond it, and leaves 2 s to spare. */
+  private static final Pace LARGE = ofMillis(4_000, 1_000, 8_000, 4_000);
+
+  private static Pace ofMillis(long lease, long renewal, long downAfter, long patience) {
+    return new Pace(
+        MILLISECONDS.toNanos(lease),
+        MILLISECONDS.toNanos(renewal),
+        MILLISECONDS.toNanos(downAfter),
+        MILLISECONDS.toNanos(patience));
   }
 
-  /** Late, since all voters are asked and a lease that does run out costs only one round trip. */
-  long renewalNanos() {
-    return leaseNanos * 2 / 3;
+  static Pace of(CatalogState state) {
+    return state.head().getLarge() ? LARGE : SMALL;
   }
 
   /** Between glances, when queries are waiting for a lease. */
@@ -30,12 +34,8 @@ record Pace(long leaseNanos) {
     return leaseNanos / 30;
   }
 
-  /** How long a parent has to deliver changes before a voter is asked too. */
+  /** How long one node has to deliver changes before another is asked too. */
   long hedgeNanos() {
     return leaseNanos / 8;
-  }
-
-  long downAfterNanos() {
-    return Math.max(LEAST_DOWN_AFTER_NANOS, 3 * renewalNanos());
   }
 }

@@ -1,11 +1,14 @@
 package org.seqshard.catalog.node;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.lease.Timeline;
@@ -19,17 +22,22 @@ import org.seqshard.wire.ChangesReply;
 import org.seqshard.wire.ChangesRequest;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
+import org.seqshard.wire.JoinRequest;
+import org.seqshard.wire.Receipt;
+import org.seqshard.wire.RelayReply;
 
-/** Answers other nodes' glances and their requests for changes. */
+/** Answers other nodes' glances, their requests for changes and their joins. */
 final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
-  /** After a restart of everything, every node may want a whole image at once. */
-  private static final long MAX_SENDING_BYTES = 64 << 20;
+  /** Hundreds of new nodes may want a whole image from their one seed at once. */
+  private static final long MAX_SENDING_BYTES = 32 << 20;
 
   private static final long SMALL_REPLY_BYTES = 64 << 10;
 
   private final AtomicLong sendingBytes = new AtomicLong();
   private final History history;
   private final Follower follower;
+  private final Watch watch;
+  private final JoinBatches joins;
   private final Voter voter;
   private final Roster roster;
   private final Executor threads;
@@ -37,9 +45,18 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
   private final Attendance attendance = new Attendance(System::nanoTime);
   private volatile boolean caughtUp;
 
-  PeerService(History history, Follower follower, Voter voter, Roster roster, Executor threads) {
+  PeerService(
+      History history,
+      Follower follower,
+      Watch watch,
+      JoinBatches joins,
+      Voter voter,
+      Roster roster,
+      Executor threads) {
     this.history = history;
     this.follower = follower;
+    this.watch = watch;
+    this.joins = joins;
     this.voter = voter;
     this.roster = roster;
     this.threads = threads;
@@ -57,23 +74,57 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
   }
 
   private GlanceReply glance(GlanceRequest request) {
-    requireCluster(request.getCluster());
-    // A voter cut off from the leader learns from its callers, so that voters soon agree.
-    follower.heard(request.getCaller().getNode(), request.getIndex());
+    greet(request);
     var reply =
         GlanceReply.newBuilder()
             .setIndex(history.index())
             .setLeads(voter.leads())
             .setSettledIndex(roster.settledIndex());
     if (caughtUp) {
-      CatalogState state = history.current();
-      var roll = attendance.attend(request.getCaller(), request.getOldestIndexInUse(), state);
-      reply.setForecast(timeline.forecast()).setOldestIndexInUse(roll.oldestIndexInUse());
-      if (roll.absentees().getDigest() != request.getAbsenteesDigest()) {
-        reply.setAbsentees(roll.absentees());
+      var roll = attendance.attend(request.getSightingsList(), history.current());
+      reply
+          .setForecast(timeline.forecast())
+          .setOldestIndexInUse(roll.oldestIndexInUse())
+          .setAbsentees(roll.absentees());
+    }
+    return Reports.abridge(reply.build(), request.getAbsenteesDigestsList());
+  }
+
+  @Override
+  public void relay(GlanceRequest request, StreamObserver<RelayReply> reply) {
+    Calls.answerNow(
+        reply,
+        () -> {
+          greet(request);
+          return watch.relay(request);
+        });
+  }
+
+  /**
+   * A node that has no lease, being new or cut off from the voters, learns from its callers. Others
+   * will soon hear the same from a node that they are already connected to.
+   */
+  private void greet(GlanceRequest request) {
+    requireCluster(request.getCluster());
+    if (request.getEpoch() > history.known().map(CatalogState::epoch).orElse(0L)) {
+      if (watch.pins().isReady()) {
+        watch.hurry();
+      } else {
+        follower.heard(request.getCaller(), request.getIndex());
       }
     }
-    return reply.build();
+  }
+
+  @Override
+  public void join(JoinRequest request, StreamObserver<Receipt> reply) {
+    Calls.answerWhen(
+        reply,
+        completedFuture(request)
+            .thenCompose(
+                _ -> {
+                  requireCluster(request.getCluster());
+                  return joins.add(request.getJoin());
+                }));
   }
 
   @Override
@@ -84,7 +135,6 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
     call.setOnCancelHandler(() -> ended.complete(true));
     threads.execute(
         () -> {
-          follower.askParent(request.getWanted());
           var reached = history.reach(request.getWanted()).completeOnTimeout(false, 1, SECONDS);
           Calls.answerWhen(reply, reached.thenApplyAsync(_ -> changes(request, ended), threads));
         });
@@ -95,7 +145,9 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
     ChangesReply changes = history.since(request.getAfter());
     long bytes = changes.getSerializedSize();
     if (bytes > SMALL_REPLY_BYTES && sendingBytes.get() > MAX_SENDING_BYTES) {
-      throw new SeqshardException(ErrorCode.OVERLOADED, "Too many nodes are fetching the catalog.");
+      List<String> nodes = List.copyOf(history.current().nodes().keySet());
+      String other = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+      return ChangesReply.newBuilder().setElsewhere(other).build();
     }
     sendingBytes.addAndGet(bytes);
     var _ = ended.thenRun(() -> sendingBytes.addAndGet(-bytes));

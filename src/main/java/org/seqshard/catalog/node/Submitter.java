@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -16,14 +17,18 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.net.Calls;
 import org.seqshard.net.Peers;
+import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogVoterGrpc;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.JoinNode;
+import org.seqshard.wire.JoinRequest;
 import org.seqshard.wire.Receipt;
 
 /** Gets a command to the leader, wherever that is, and its result into this node's state. */
 final class Submitter {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final Duration PATIENCE_BEFORE_SENDING = Duration.ofSeconds(5);
+  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PROMPT_EVERY = Duration.ofMillis(50);
   private static final long SLOWEST_BYTES_PER_MILLI = 1_000;
 
@@ -74,7 +79,7 @@ final class Submitter {
     var backoff = new Backoff();
     while (true) {
       try {
-        watch.pins().pin(epoch).close();
+        watch.pin(epoch).close();
         return;
       } catch (SeqshardException e) {
         if (e.code() != ErrorCode.NO_QUORUM || isOver(backoff, patience)) {
@@ -100,9 +105,7 @@ final class Submitter {
         Duration timeout = backoff.timeout().plusMillis(transferMillis);
         var stub = CatalogVoterGrpc.newStub(peers.channel(target)).withDeadlineAfter(timeout);
         try {
-          Receipt receipt = Calls.await(Calls.ask(target, reply -> stub.submit(command, reply)));
-          awaitIndex(receipt.getIndex(), () -> follower.heard(target, receipt.getIndex()));
-          return receipt;
+          return fetched(target, Calls.ask(target, reply -> stub.submit(command, reply)));
         } catch (SeqshardException e) {
           trouble = e.getMessage();
         }
@@ -115,12 +118,45 @@ final class Submitter {
     }
   }
 
+  /**
+   * Hands a join to a node that this one is in touch with anyway, to be sent with others. False if
+   * this node is to send it itself, and throws if its relays did not get it through.
+   */
+  boolean handOver(JoinNode join) {
+    CatalogState state = history.current();
+    boolean member = state.nodes().containsKey(join.getNode().getName());
+    List<String> helpers =
+        member ? watch.relaysToAsk(state) : follower.lastSource().stream().toList();
+    var request = JoinRequest.newBuilder().setCluster(history.cluster()).setJoin(join).build();
+    for (String helper : helpers) {
+      var stub = CatalogPeerGrpc.newStub(peers.channel(helper)).withDeadlineAfter(JOIN_TIMEOUT);
+      try {
+        fetched(helper, Calls.ask(helper, reply -> stub.join(request, reply)));
+        return true;
+      } catch (SeqshardException e) {
+        if (member && helper.equals(helpers.getLast())) {
+          throw e;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The node's answer, once this node has the state that it speaks of. */
+  private Receipt fetched(String node, CompletableFuture<Receipt> answer) {
+    Receipt receipt = Calls.await(answer);
+    awaitIndex(receipt.getIndex(), () -> follower.heard(node, receipt.getIndex()));
+    return receipt;
+  }
+
   /** The last known leader first. A voter that is down would only cost a timeout. */
   private List<String> targets() {
     CatalogState state = history.current();
-    Predicate<String> up = node -> watch.liveness().downFor(node, state).isZero();
+    Predicate<String> up = node -> watch.hearing().isUp(node, state);
     List<String> all =
-        Stream.concat(watch.leader().stream(), state.voters().stream()).distinct().toList();
+        Stream.concat(watch.hearing().leader().stream(), state.voters().stream())
+            .distinct()
+            .toList();
     return watch.pins().isReady() ? all.stream().filter(up).toList() : all;
   }
 

@@ -2,42 +2,52 @@ package org.seqshard.catalog.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
-import java.util.Optional;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.seqshard.catalog.CatalogState;
+import org.seqshard.catalog.Pin;
+import org.seqshard.catalog.lease.Moment;
 import org.seqshard.catalog.lease.Pins;
+import org.seqshard.catalog.node.Reports.Report;
 import org.seqshard.net.Calls;
 import org.seqshard.net.Peers;
+import org.seqshard.wire.Absentees;
 import org.seqshard.wire.CatalogPeerGrpc;
+import org.seqshard.wire.CatalogPeerGrpc.CatalogPeerStub;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.Holder;
+import org.seqshard.wire.RelayReply;
+import org.seqshard.wire.Sighting;
 
-/** Glances at every voter, and passes on what each says. It never waits for any one of them. */
+/** Glances at this node's relays, or at every voter. It never waits for any one of them. */
 final class Watch {
-  /** A node that has not joined needs no lease, and its voters may be swamped by its like. */
-  private static final int JOINING_SLOWDOWN = 6;
-
   private final Holder self;
   private final History history;
   private final Follower follower;
   private final Peers peers;
   private final ScheduledExecutorService timer;
   private final Pins pins = new Pins(this::hurry);
-  private final Liveness liveness;
+  private final Hearing hearing;
+  private final Relays relays;
+  private final Sightings callers = new Sightings();
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hurried = new AtomicBoolean();
+  private final AtomicLong wantedIndex = new AtomicLong();
   private volatile long roundNanos = System.nanoTime();
-  private volatile long heardNanos = System.nanoTime();
-  private volatile @Nullable String leader;
-  private volatile long settledIndex;
   private volatile boolean joined;
-  private int beats;
 
   Watch(
       Holder self,
@@ -50,35 +60,20 @@ final class Watch {
     this.follower = follower;
     this.peers = peers;
     this.timer = timer;
-    this.liveness = new Liveness(System::nanoTime, peers::reconnect);
+    this.hearing = new Hearing(history, pins, peers::reconnect);
+    this.relays = new Relays(self.getNode(), System::nanoTime, new SplittableRandom());
   }
 
   Pins pins() {
     return pins;
   }
 
-  Liveness liveness() {
-    return liveness;
+  Pin pin(long epoch) {
+    return pins.pin(epoch, Pace.of(history.current()).patienceNanos());
   }
 
-  Optional<String> leader() {
-    return Optional.ofNullable(leader);
-  }
-
-  long settledIndex() {
-    return settledIndex;
-  }
-
-  /**
-   * True now and then while no voter answers, as when all that this node knows of have left. One
-   * thread at a time.
-   */
-  boolean takeLost() {
-    boolean lost = System.nanoTime() - heardNanos > Pace.of(history.current()).downAfterNanos();
-    if (lost) {
-      heardNanos = System.nanoTime();
-    }
-    return lost;
+  Hearing hearing() {
+    return hearing;
   }
 
   void keepLeases() {
@@ -89,9 +84,7 @@ final class Watch {
   /** Schedules itself, for as long as the timer runs. */
   void beat() {
     var _ = timer.schedule(this::beat, Pace.of(history.current()).renewalNanos(), NANOSECONDS);
-    if (joined || beats++ % JOINING_SLOWDOWN == 0) {
-      round();
-    }
+    round();
   }
 
   /** Asks soon, once for all who are waiting. */
@@ -108,53 +101,129 @@ final class Watch {
     }
   }
 
+  void hurryTo(long index) {
+    if (index > history.index()) {
+      wantedIndex.accumulateAndGet(index, Math::max);
+      hurry();
+    }
+  }
+
+  /** Notes the caller, to vouch for it, and tells it what the voters last said. */
+  RelayReply relay(GlanceRequest request) {
+    long now = System.nanoTime();
+    callers.add(request.getSightingsList(), now);
+    hurryTo(request.getWanted());
+    var reply = RelayReply.newBuilder().setIndex(history.index());
+    history
+        .known()
+        .ifPresent(
+            state -> {
+              for (Report report : hearing.reports().recent(state, now)) {
+                reply.addHearsay(report.toHearsay(now, request.getAbsenteesDigestsList()));
+              }
+              long since = now - 2 * Pace.of(state).renewalNanos();
+              reply.setHasNews(!hearing.reports().ofMajority(state, since).isEmpty());
+            });
+    return reply.build();
+  }
+
+  /** Empty if this node is to call the voters itself. */
+  List<String> relaysToAsk(CatalogState state) {
+    // After a restart of everything, relays that are about to join are still taken for down.
+    return relays.ask(state, node -> !joined || hearing.isUp(node, state));
+  }
+
   private void round() {
     roundNanos = System.nanoTime();
     CatalogState state = history.current();
-    Set<String> voters = new HashSet<>(state.voters());
-    voters.addAll(pins.voters());
-    var request =
-        GlanceRequest.newBuilder()
-            .setCluster(state.head().getCluster())
-            .setCaller(self)
-            .setIndex(state.index())
-            .setOldestIndexInUse(pins.oldestIndex());
-    for (String voter : voters) {
-      if (asking.add(voter)) {
-        glance(voter, request.setAbsenteesDigest(liveness.absentees(voter).getDigest()).build());
-      }
+    if (!joined && !state.nodes().containsKey(self.getNode())) {
+      return;
+    }
+    Map<Long, Absentees> known = hearing.reports().absentees(state, roundNanos);
+    GlanceRequest request = request(state, known.keySet());
+    List<String> through = relaysToAsk(state);
+    if (through.isEmpty()) {
+      Set<String> voters = new HashSet<>(state.voters());
+      voters.addAll(pins.voters());
+      shuffled(voters).forEach(voter -> glance(voter, request, known));
+    } else {
+      shuffled(through).forEach(relay -> askRelay(relay, request, known));
     }
   }
 
-  private void glance(String voter, GlanceRequest request) {
-    long timeout = Pace.of(history.current()).downAfterNanos() * (joined ? 1 : JOINING_SLOWDOWN);
-    var stub =
-        CatalogPeerGrpc.newStub(peers.channel(voter)).withDeadlineAfter(timeout, NANOSECONDS);
+  /** Changes are fetched from whichever node answers first, so none may always be asked first. */
+  private static List<String> shuffled(Collection<String> nodes) {
+    List<String> order = new ArrayList<>(nodes);
+    Collections.shuffle(order);
+    return order;
+  }
+
+  private GlanceRequest request(CatalogState state, Set<Long> knownDigests) {
+    var own = Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(pins.oldestIndex());
+    return GlanceRequest.newBuilder()
+        .setCluster(state.head().getCluster())
+        .setCaller(self.getNode())
+        .setIndex(state.index())
+        .setEpoch(state.epoch())
+        .setWanted(wantedIndex.getAndSet(0))
+        .addSightings(own)
+        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), System.nanoTime()))
+        .addAllAbsenteesDigests(knownDigests)
+        .build();
+  }
+
+  private void glance(String voter, GlanceRequest request, Map<Long, Absentees> known) {
+    this.<GlanceReply>call(
+        voter,
+        (stub, reply) -> stub.glance(request, reply),
+        (reply, spoken) -> {
+          if (reply.hasForecast()) {
+            hearing.notLost();
+          }
+          follower.heard(voter, reply.getIndex());
+          hearing.hear(List.of(new Report(voter, reply, spoken).restored(known)));
+        });
+  }
+
+  private void askRelay(String relay, GlanceRequest request, Map<Long, Absentees> known) {
+    this.<RelayReply>call(
+        relay,
+        (stub, reply) -> stub.relay(request, reply),
+        (reply, spoken) -> {
+          if (reply.getHasNews()) {
+            relays.hadNews(relay);
+          }
+          hearing.notLost();
+          List<Report> heard =
+              reply.getHearsayList().stream()
+                  .map(hearsay -> Report.of(hearsay, spoken).restored(known))
+                  .toList();
+          // The relay may still be fetching what the voters told it of.
+          var indexes = heard.stream().mapToLong(report -> report.reply().getIndex());
+          follower.heard(relay, indexes.reduce(reply.getIndex(), Math::max));
+          hearing.hear(heard);
+        });
+  }
+
+  private <T> void call(
+      String node,
+      BiConsumer<CatalogPeerStub, StreamObserver<T>> call,
+      BiConsumer<T, Moment> onReply) {
+    if (!asking.add(node)) {
+      return;
+    }
+    long timeout = Pace.of(history.current()).downAfterNanos();
+    var stub = CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(timeout, NANOSECONDS);
     long sent = System.nanoTime();
     var _ =
-        Calls.<GlanceReply>ask(voter, reply -> stub.glance(request, reply))
-            .thenAccept(reply -> hear(voter, reply, sent))
+        Calls.<T>ask(node, reply -> call.accept(stub, reply))
+            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, System.nanoTime())))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null && System.nanoTime() - sent >= timeout / 2) {
-                    peers.reconnect(voter);
+                    peers.reconnect(node);
                   }
-                  asking.remove(voter);
+                  asking.remove(node);
                 });
-  }
-
-  private void hear(String voter, GlanceReply reply, long sent) {
-    long received = System.nanoTime();
-    follower.heard(voter, reply.getIndex());
-    if (reply.getLeads()) {
-      leader = voter;
-      settledIndex = reply.getSettledIndex();
-    }
-    if (reply.hasForecast()) {
-      heardNanos = received;
-      liveness.hear(voter, reply, history.current());
-      pins.requireIndex(reply.getOldestIndexInUse());
-      pins.hear(voter, reply.getForecast(), sent, received);
-    }
   }
 }

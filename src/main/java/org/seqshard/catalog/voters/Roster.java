@@ -182,7 +182,10 @@ public final class Roster {
         candidates.add(node);
       }
     }
-    candidates.sort(Comparator.comparingInt(node -> perZone.getOrDefault(node.getZone(), 0)));
+    // By seniority, so that the same nodes are invited again while others keep joining.
+    candidates.sort(
+        Comparator.<NodeRecord>comparingInt(node -> perZone.getOrDefault(node.getZone(), 0))
+            .thenComparingLong(NodeRecord::getSinceIndex));
     // All that will be needed are invited at once, since starting Ratis takes each about a second.
     int needed = Math.max(1, votersWanted(fit.size()) - state.voters().size());
     return Lists.partition(Lists.transform(candidates, NodeRecord::getName), needed).stream()

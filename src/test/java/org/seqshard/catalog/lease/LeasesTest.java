@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -61,10 +63,13 @@ class LeasesTest {
   private static final class World {
     private record Event(long at, Runnable action) {}
 
+    private record Word(Forecast forecast, Moment spoken) {}
+
     private final Queue<Event> events = new PriorityQueue<>(Comparator.comparingLong(Event::at));
     private final MemoryCatalog catalog = new MemoryCatalog(Settings.getDefaultInstance(), VOTERS);
     private final List<Node> voters;
     private final List<Node> readers;
+    private final List<Node> relayed;
     private final Random random;
     private final boolean hostile;
     private long now;
@@ -77,6 +82,7 @@ class LeasesTest {
       final double rate;
       final long offset = random.nextLong(RUN);
       final Leases leases = new Leases();
+      final Map<Integer, Word> lastWords = new HashMap<>();
       Timeline timeline = new Timeline(this::clock);
       long index;
 
@@ -94,6 +100,11 @@ class LeasesTest {
           timeline.learn(state.epoch(), LEASE);
           leases.learn(state);
         }
+      }
+
+      void hear(int voter, Forecast forecast, Moment spoken) {
+        lastWords.put(voter, new Word(forecast, spoken));
+        leases.hear(VOTERS.get(voter), forecast, spoken);
       }
 
       void restart() {
@@ -114,17 +125,24 @@ class LeasesTest {
       voters = VOTERS.stream().map(_ -> new Node(1)).toList();
       readers =
           IntStream.range(0, 4).mapToObj(i -> new Node(i == 0 ? firstReadersSpeed : 1)).toList();
+      relayed = IntStream.range(0, 3).mapToObj(_ -> new Node(1)).toList();
     }
 
     void run() {
       List<Node> all = new ArrayList<>(voters);
       all.addAll(readers);
+      all.addAll(relayed);
       all.forEach(node -> node.learn(catalog.state()));
       every(700 * MILLI, () -> commit(all));
       for (Node reader : readers) {
         every(2 * MILLI, () -> read(reader));
         IntStream.range(hostile ? 0 : 1, VOTERS.size())
             .forEach(voter -> every(LEASE / 4, () -> glance(reader, voter)));
+      }
+      for (Node reader : relayed) {
+        every(2 * MILLI, () -> read(reader));
+        every(LEASE / 4, () -> askRelay(reader, readers.get(1)));
+        every(LEASE / 4, () -> askRelay(reader, hostile ? relayed.getFirst() : readers.get(2)));
       }
       if (hostile) {
         every(1_500 * MILLI, () -> voters.get(random.nextInt(voters.size())).restart());
@@ -148,7 +166,29 @@ class LeasesTest {
       send(
           () -> {
             Forecast forecast = voters.get(voter).timeline.forecast();
-            send(() -> reader.leases.hear(VOTERS.get(voter), forecast, sent, reader.clock()));
+            send(() -> reader.hear(voter, forecast, new Moment(sent, reader.clock())));
+          });
+    }
+
+    /** The relay passes on the last that it heard, however old, and perhaps from another relay. */
+    private void askRelay(Node reader, Node relay) {
+      long sent = reader.clock();
+      send(
+          () -> {
+            long replied = relay.clock();
+            Map<Integer, Word> words = Map.copyOf(relay.lastWords);
+            send(
+                () -> {
+                  var relayed = new Moment(sent, reader.clock());
+                  words.forEach(
+                      (voter, word) ->
+                          reader.hear(
+                              voter,
+                              word.forecast(),
+                              relayed.minus(
+                                  replied - word.spoken().earliestNanos(),
+                                  replied - word.spoken().latestNanos())));
+                });
           });
     }
 

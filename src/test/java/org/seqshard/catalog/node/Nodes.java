@@ -55,10 +55,14 @@ final class Nodes implements AutoCloseable {
 
   /** Node 0 is told to found the cluster at every start, as a careless unit file would. */
   Nodes(Path root, int count) {
+    this(root, count, count);
+  }
+
+  Nodes(Path root, int count, int started) {
     this.root = root;
     int port = Ports.freeBlock(count);
     IntStream.range(0, count).forEach(node -> names.add("127.0.0.1:" + (port + node)));
-    start(all());
+    start(Arrays.copyOf(all(), started));
   }
 
   int[] all() {

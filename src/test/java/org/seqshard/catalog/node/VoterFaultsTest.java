@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -237,6 +238,26 @@ class VoterFaultsTest {
           .orThrow();
       assertEquals(
           catalog.current().nodes().keySet().stream().toList(), catalog.current().voters());
+    }
+  }
+
+  /** The first five vote, the next two relay, and the rest hear the voters through those. */
+  @Test
+  void nodesThatLoseBothRelaysStillReadAndAreNotTakenForDown() {
+    try (var nodes = new Nodes(root, 13, 5)) {
+      nodes.start(5, 6);
+      nodes.start(IntStream.range(7, 13).toArray());
+      nodes.kill(5, 12);
+      nodes.isolate(6);
+      int[] rest = IntStream.range(0, 12).filter(node -> node != 5 && node != 6).toArray();
+      try (Pin pin = nodes.at(11).pin()) {
+        assertAllRead(nodes.commit(10), nodes, rest);
+        var catalog = nodes.at(9);
+        await(() -> IntStream.of(5, 6, 12).mapToObj(nodes::name).noneMatch(catalog::isUp));
+        assertTrue(Arrays.stream(rest).mapToObj(nodes::name).allMatch(catalog::isUp));
+        assertTrue(nodes.at(0).oldestIndexInUse() <= pin.state().index());
+        assertNoQuorum(nodes, 6);
+      }
     }
   }
 

@@ -1,0 +1,79 @@
+package org.seqshard.catalog.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.catalog.CatalogState;
+import org.seqshard.catalog.lease.Pins;
+import org.seqshard.catalog.node.Reports.Report;
+import org.seqshard.wire.GlanceReply;
+
+/** What this node makes of the voters' replies, however they reach it. Thread-safe. */
+final class Hearing {
+  private final History history;
+  private final Pins pins;
+  private final Liveness liveness;
+  private final Reports reports = new Reports();
+  private volatile long heardNanos = System.nanoTime();
+  private volatile @Nullable String leader;
+  private volatile long settledIndex;
+
+  Hearing(History history, Pins pins, Consumer<String> onReturn) {
+    this.history = history;
+    this.pins = pins;
+    this.liveness = new Liveness(System::nanoTime, onReturn);
+  }
+
+  void hear(List<Report> heard) {
+    for (Report report : heard) {
+      GlanceReply reply = report.reply();
+      if (reports.add(report) && reply.getLeads()) {
+        leader = report.voter();
+        settledIndex = reply.getSettledIndex();
+      }
+      if (reply.hasForecast()) {
+        pins.requireIndex(reply.getOldestIndexInUse());
+        pins.hear(report.voter(), reply.getForecast(), report.spoken());
+      }
+    }
+    liveness.review(reports, history.current());
+  }
+
+  /** A relay that has lost the voters looks for them itself. */
+  void notLost() {
+    heardNanos = System.nanoTime();
+  }
+
+  Reports reports() {
+    return reports;
+  }
+
+  Liveness liveness() {
+    return liveness;
+  }
+
+  boolean isUp(String node, CatalogState state) {
+    return liveness.downFor(node, state).isZero();
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(leader);
+  }
+
+  long settledIndex() {
+    return settledIndex;
+  }
+
+  /**
+   * True now and then while no voter or relay answers, as when all that this node knows of have
+   * left. One thread at a time.
+   */
+  boolean takeLost() {
+    boolean lost = System.nanoTime() - heardNanos > Pace.of(history.current()).downAfterNanos();
+    if (lost) {
+      heardNanos = System.nanoTime();
+    }
+    return lost;
+  }
+}

@@ -1,0 +1,63 @@
+package org.seqshard.catalog.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.catalog.CatalogState;
+
+/**
+ * The nodes through which this one hears the voters: its squad's relays, and while those have no
+ * news, a spare drawn from the whole cluster. Turning to the voters instead would bring them a
+ * connection from every node just when the cluster is overloaded. Thread-safe.
+ */
+final class Relays {
+  private static final int MAX_DOUBLINGS = 3;
+
+  private final Squads squads;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+  private List<String> own = List.of();
+  private boolean waiting;
+  private long waitingSinceNanos;
+  private @Nullable String spare;
+  private long spareTrustedNanos;
+  private int fruitlessSpares;
+
+  Relays(String name, LongSupplier nanoClock, RandomGenerator random) {
+    this.squads = new Squads(name);
+    this.clock = nanoClock;
+    this.random = random;
+  }
+
+  /** Those to ask now, or none if this node is to call the voters itself. */
+  synchronized List<String> ask(CatalogState state, Predicate<String> isUp) {
+    long now = clock.getAsLong();
+    own = squads.ownRelays(state, isUp);
+    waitingSinceNanos = waiting ? waitingSinceNanos : now;
+    waiting = !own.isEmpty();
+    List<String> relays = new ArrayList<>(own);
+    Pace pace = Pace.of(state);
+    if (waiting && now - waitingSinceNanos > pace.renewalNanos() * 3 / 4) {
+      long trust = (pace.leaseNanos() / 2) << Math.min(fruitlessSpares, MAX_DOUBLINGS);
+      if (spare == null || now - spareTrustedNanos > trust) {
+        List<String> others = new ArrayList<>(squads.callersOfVoters(state, isUp));
+        others.removeAll(own);
+        fruitlessSpares += spare == null ? 0 : 1;
+        spare = others.get(random.nextInt(others.size()));
+        spareTrustedNanos = now;
+      }
+      relays.add(spare);
+    }
+    return relays;
+  }
+
+  /** The relay has passed on recent replies from a majority of the voters. */
+  synchronized void hadNews(String relay) {
+    fruitlessSpares = 0;
+    spareTrustedNanos = clock.getAsLong();
+    waiting &= !own.contains(relay);
+  }
+}
