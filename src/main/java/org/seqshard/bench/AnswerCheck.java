@@ -20,12 +20,16 @@ import org.seqshard.synth.Cohort;
  * After the run, its counts for some drawn samples must equal those found in their text.
  */
 final class AnswerCheck {
-  private static final String HEADER = "sample\thits";
-  private static final Splitter LINES = Splitter.on('\n').omitEmptyStrings();
+  private static final String HEADER = "sample\thits\n";
+  private static final int MOST_SAMPLES = 1 << 21;
+  private static final int TAGS_KNOWN = 1 << 31;
 
   private final Cohort cohort;
   private final int[] drawn;
-  private final Map<Integer, List<String>> tagsBySample = new ConcurrentHashMap<>();
+
+  /** A bit for each tag. Threads that race to fill in a sample write the same. */
+  private final int[] tagsBySample = new int[MOST_SAMPLES];
+
   private final List<Kept> kept = new ArrayList<>();
 
   private record Kept(Census census, int[] countsOfDrawn) {}
@@ -38,18 +42,21 @@ final class AnswerCheck {
 
   /** Returns the number of rows, or -1 if the answer cannot be right. Thread-safe. */
   int take(Census census, String tsv, boolean keep) {
-    Iterator<String> lines = LINES.split(tsv).iterator();
-    if (!lines.hasNext() || !lines.next().equals(HEADER)) {
+    if (!tsv.startsWith(HEADER) || !tsv.endsWith("\n")) {
       return -1;
     }
+    int tags = bits(census.tags());
     int[] counts = new int[drawn.length];
     var seen = new BitSet();
-    while (lines.hasNext()) {
-      String line = lines.next();
-      int tab = line.indexOf('\t');
-      int sample = tab < 0 ? -1 : Cohort.number(line.substring(0, tab));
-      int hits = Objects.requireNonNullElse(Ints.tryParse(line.substring(tab + 1)), 0);
-      if (sample < 0 || hits <= 0 || seen.get(sample) || !selects(census, sample)) {
+    for (int line = HEADER.length(); line < tsv.length(); ) {
+      int end = tsv.indexOf('\n', line);
+      int tab = tsv.indexOf('\t', line, end);
+      int sample = tab - line > 5 && tsv.charAt(line) == 'S' ? digits(tsv, line + 1, tab) : -1;
+      if (sample < 0 || sample >= MOST_SAMPLES || seen.get(sample) || !hasTags(sample, tags)) {
+        return -1;
+      }
+      int hits = digits(tsv, tab + 1, end);
+      if (hits <= 0) {
         return -1;
       }
       seen.set(sample);
@@ -57,6 +64,7 @@ final class AnswerCheck {
       if (place >= 0) {
         counts[place] = hits;
       }
+      line = end + 1;
     }
     if (keep) {
       synchronized (kept) {
@@ -66,8 +74,28 @@ final class AnswerCheck {
     return seen.cardinality();
   }
 
-  private boolean selects(Census census, int sample) {
-    return tagsBySample.computeIfAbsent(sample, cohort::tags).containsAll(census.tags());
+  /** The number that the text has there, or -1. */
+  private static int digits(String text, int from, int to) {
+    try {
+      return Integer.parseInt(text, from, to, 10);
+    } catch (NumberFormatException _) {
+      return -1;
+    }
+  }
+
+  private static int bits(List<String> tags) {
+    int bits = TAGS_KNOWN;
+    for (int tag = 0; tag < Cohort.TAGS.size(); tag++) {
+      bits |= tags.contains(Cohort.TAGS.get(tag).name()) ? 1 << tag : 0;
+    }
+    return bits;
+  }
+
+  private boolean hasTags(int sample, int tags) {
+    if (tagsBySample[sample] == 0) {
+      tagsBySample[sample] = bits(cohort.tags(sample));
+    }
+    return (tagsBySample[sample] & tags) == tags;
   }
 
   /** Called once the run has ended. */
@@ -86,7 +114,7 @@ final class AnswerCheck {
 
   private Verdict compare(int place) {
     int sample = drawn[place];
-    List<Kept> selecting = kept.stream().filter(answer -> selects(answer.census, sample)).toList();
+    List<Kept> selecting = kept.stream().filter(answer -> hasTags(sample, bits(answer.census.tags()))).toList();
     List<String> wrong = new ArrayList<>();
     for (String track : List.of(Cohort.PROMOTER, Cohort.GENE)) {
       List<Kept> answers = selecting.stream().filter(a -> a.census.track().equals(track)).toList();

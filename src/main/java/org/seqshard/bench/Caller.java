@@ -1,5 +1,6 @@
 package org.seqshard.bench;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -33,25 +34,39 @@ final class Caller implements AutoCloseable {
     this.health = health;
   }
 
+  /** Opens the connection before the clock starts. Returns whether the node could be reached. */
+  boolean connectHome() {
+    try {
+      connection = new NodeConnection(home(), credentials, patience, NodeConnection.FIRST_CONTACT);
+      health.watch(home());
+      return true;
+    } catch (IOException _) {
+      health.markDown(home());
+      return false;
+    }
+  }
+
   /** Only a node that is gone, silent or not serving is left. Any other refusal is final. */
   Outcome ask(String sql, long deadlineNanos) {
     for (int tries = 1; ; tries++) {
       URI node = choose(tries);
       boolean reused = connection != null && connection.node().equals(node);
       String error;
+      // A node that gives up first leaves the connection fit for the next census.
+      long timeoutSeconds = Math.max(1, NANOSECONDS.toSeconds(deadlineNanos - System.nanoTime()));
       try {
         NodeConnection.Reply reply =
             connect(node)
-                .query(sql, () -> System.nanoTime() < deadlineNanos && mayStillAnswer(node));
+                .query(sql, timeoutSeconds, () -> System.nanoTime() < deadlineNanos && mayStillAnswer(node));
         if (reply.status() == 200) {
           return new Outcome(node, tries, reply, "");
         }
         Matcher code = ERROR_CODE.matcher(reply.body());
         error = code.find() ? code.group(1) : "HTTP_" + reply.status();
-        close();
         if (!error.equals("UNAVAILABLE")) {
           return new Outcome(node, tries, null, error);
         }
+        close();
         health.markDown(node);
       } catch (IOException _) {
         error = "NO_CONTACT";
@@ -75,8 +90,12 @@ final class Caller implements AutoCloseable {
     return health.answers(node) || nodes.stream().allMatch(health::isDown);
   }
 
+  private URI home() {
+    return nodes.get(number % nodes.size());
+  }
+
   private URI choose(int tries) {
-    URI home = nodes.get(number % nodes.size());
+    URI home = home();
     if (!health.isDown(home)) {
       return home;
     }

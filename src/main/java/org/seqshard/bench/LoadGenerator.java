@@ -22,16 +22,24 @@ import org.seqshard.formats.FastaSink;
 import org.seqshard.synth.Cohort;
 
 /** Sends one run of traffic. A free connection takes the next census and waits until it is due. */
-public final class LoadGenerator {
+public final class LoadGenerator implements AutoCloseable {
   private static final Duration GIVE_UP = Duration.ofSeconds(10);
-  private static final Duration THREAD_START = Duration.ofMillis(200);
+
+  /**
+   * A census that finds no free connection for this long fails unsent. Were it sent with a moment
+   * left, then in an overload every census would be, and none would be answered in time.
+   */
+  private static final Duration LATEST_SENDING = GIVE_UP.dividedBy(2);
+
+  private static final Duration THREAD_START = Duration.ofMillis(500);
+  private static final int HANDSHAKES_AT_ONCE = 64;
   private static final int MOST_KEPT_ANSWERS = 500_000;
 
-  private final Client client;
   private final Schedule schedule;
   private final Traffic traffic;
   private final AnswerCheck check;
-  private final long warmUpRequests;
+  private final NodeHealth health;
+  private final List<Caller> callers = new ArrayList<>();
   private final long allRequests;
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong newestVersion = new AtomicLong();
@@ -39,18 +47,33 @@ public final class LoadGenerator {
   private final long startNanos;
   private final long startMicros;
 
-  /** Learns which samples the cluster has. The clock starts as this returns. */
+  /** Learns which samples the cluster has, and connects. The clock starts as this returns. */
   public LoadGenerator(Client client, Cohort cohort, Schedule schedule) throws IOException {
-    this.client = client;
     this.schedule = schedule;
     List<Integer> loaded = loadedSamples(client, cohort);
     traffic = new Traffic(cohort, loaded.size(), schedule.seed());
     Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
     check = new AnswerCheck(cohort, loaded.stream().limit(schedule.checkedSamples()).toList());
-    warmUpRequests = schedule.requestsIn(schedule.warmUp());
-    allRequests = warmUpRequests + schedule.requestsIn(schedule.measured());
-    startNanos = System.nanoTime() + THREAD_START.toNanos();
-    startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(THREAD_START));
+    allRequests = schedule.requests();
+    health = new NodeHealth(client.credentials(), schedule.patience());
+    Schedule.Share share = schedule.share();
+    for (int own = 0; share.number(own) < schedule.connections(); own++) {
+      int number = (int) share.number(own);
+      callers.add(
+          new Caller(number, client.nodes(), client.credentials(), schedule.patience(), health));
+    }
+    var _ = InParallel.map(callers, HANDSHAKES_AT_ONCE, Caller::connectHome);
+    Instant now = Instant.now();
+    Instant start = share.start().orElse(now.plus(THREAD_START));
+    if (start.isBefore(now)) {
+      close();
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "Connecting ended %d s after the time of --start. Give a later one."
+              .formatted(Duration.between(start, now).toSeconds()));
+    }
+    startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
+    startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, start);
   }
 
   /** Reading one sample also makes the ancestor's text, which the motifs are drawn from. */
@@ -79,54 +102,44 @@ public final class LoadGenerator {
     return loaded;
   }
 
-  /** When the first measured census is due, counted from 1970. */
-  public long measuredFromMicros() {
-    return startMicros + sinceStartNanos(warmUpRequests) / 1000;
+  /** When the first measured census of a step is due, counted from 1970. */
+  public long measuredFromMicros(int step) {
+    return startMicros + (schedule.stepStartNanos(step) + schedule.warmUp().toNanos()) / 1000;
   }
 
   /** Returns when all is sent and answered. The measured requests go to the log, on any thread. */
   public void run(Consumer<Request> log) {
-    int first = new SplittableRandom(schedule.seed()).nextInt(client.nodes().size());
-    try (var health = new NodeHealth(client.credentials(), schedule.patience())) {
-      var _ =
-          InParallel.map(
-              IntStream.range(first, first + schedule.connections()).boxed().toList(),
-              schedule.connections(),
-              number -> call(number, health, log));
-    }
+    var _ = InParallel.map(callers, callers.size(), caller -> call(caller, log));
   }
 
-  private int call(int number, NodeHealth health, Consumer<Request> log) {
-    try (var caller =
-        new Caller(number, client.nodes(), client.credentials(), schedule.patience(), health)) {
-      for (long n = next.getAndIncrement(); n < allRequests; n = next.getAndIncrement()) {
-        Request request = send(n, caller);
-        if (n >= warmUpRequests) {
-          log.accept(request);
-        }
+  private Caller call(Caller caller, Consumer<Request> log) {
+    for (long number = takeNumber(); number < allRequests; number = takeNumber()) {
+      Schedule.Slot slot = schedule.slot(number);
+      Request request = send(number, slot, caller);
+      if (slot.measured()) {
+        log.accept(request);
       }
     }
-    return number;
+    return caller;
   }
 
-  private long sinceStartNanos(long number) {
-    return (long) (number * 1e9 / schedule.rate());
+  private long takeNumber() {
+    return schedule.share().number(next.getAndIncrement());
   }
 
-  private Request send(long number, Caller caller) {
+  private Request send(long number, Schedule.Slot slot, Caller caller) {
     Census census = traffic.census(number);
     String sql = census.sql();
-    long due = startNanos + sinceStartNanos(number);
-    long dueMicros = startMicros + sinceStartNanos(number) / 1000;
+    long due = startNanos + slot.sinceStartNanos();
+    long dueMicros = startMicros + slot.sinceStartNanos() / 1000;
     while (System.nanoTime() < due) {
       LockSupport.parkNanos(due - System.nanoTime());
     }
-    long deadline = due + GIVE_UP.toNanos();
-    if (System.nanoTime() > deadline) {
-      return new Request(dueMicros, census.label(), 0, "", 0, 0, 0, "NEVER_SENT");
+    if (System.nanoTime() - due > LATEST_SENDING.toNanos()) {
+      return new Request(dueMicros, slot.rate(), census.label(), 0, "", 0, 0, 0, "NEVER_SENT");
     }
     long leastVersion = newestVersion.get();
-    Caller.Outcome outcome = caller.ask(sql, deadline);
+    Caller.Outcome outcome = caller.ask(sql, due + GIVE_UP.toNanos());
     long latencyMicros = (System.nanoTime() - due) / 1000;
 
     NodeConnection.Reply reply = outcome.reply();
@@ -134,7 +147,8 @@ public final class LoadGenerator {
     int rows = 0;
     if (reply != null) {
       newestVersion.accumulateAndGet(reply.version(), Math::max);
-      boolean keep = number % Math.ceilDiv(allRequests, MOST_KEPT_ANSWERS) == 0;
+      int generators = schedule.share().generators();
+      boolean keep = number / generators % Math.ceilDiv(allRequests / generators + 1, MOST_KEPT_ANSWERS) == 0;
       rows = check.take(census, reply.body(), keep);
       if (rows < 0 || reply.version() < leastVersion) {
         error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";
@@ -143,6 +157,7 @@ public final class LoadGenerator {
     }
     return new Request(
         dueMicros,
+        slot.rate(),
         census.label(),
         latencyMicros,
         outcome.node().getAuthority(),
@@ -158,5 +173,11 @@ public final class LoadGenerator {
     List<String> wrong = new ArrayList<>(impossible);
     wrong.addAll(counts.wrong());
     return new Verdict(counts.answers(), counts.counts(), counts.nonZero(), wrong);
+  }
+
+  @Override
+  public void close() {
+    callers.forEach(Caller::close);
+    health.close();
   }
 }

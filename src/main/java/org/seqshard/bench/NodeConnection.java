@@ -1,5 +1,6 @@
 package org.seqshard.bench;
 
+import java.net.SocketTimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -31,6 +32,9 @@ public final class NodeConnection implements AutoCloseable {
   /** How long a reply that has begun may stall. */
   private static final Timeout STALL = Timeout.ofSeconds(1);
 
+  /** A handshake is dear to a busy node, and is best not repeated. */
+  static final Duration FIRST_CONTACT = Duration.ofSeconds(10);
+
   private final URI node;
   private final Credentials credentials;
   private final Timeout patience;
@@ -41,6 +45,12 @@ public final class NodeConnection implements AutoCloseable {
   public record Reply(int status, long version, String body) {}
 
   public NodeConnection(URI node, Credentials credentials, Duration patience) throws IOException {
+    this(node, credentials, patience, patience);
+  }
+
+  /** Connects and shakes hands, of which each step may take the given time. */
+  NodeConnection(URI node, Credentials credentials, Duration patience, Duration toConnect)
+      throws IOException {
     this.node = node;
     this.credentials = credentials;
     this.patience = Timeout.of(patience);
@@ -49,9 +59,10 @@ public final class NodeConnection implements AutoCloseable {
     var socket = new Socket();
     try {
       socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(node.getHost(), port), (int) patience.toMillis());
-      socket.setSoTimeout(STALL.toMillisecondsIntBound());
+      socket.connect(new InetSocketAddress(node.getHost(), port), (int) toConnect.toMillis());
+      socket.setSoTimeout((int) toConnect.toMillis());
       http.bind(secure ? secured(socket) : socket);
+      http.setSocketTimeout(STALL);
     } catch (IOException failure) {
       socket.close();
       throw failure;
@@ -68,6 +79,7 @@ public final class NodeConnection implements AutoCloseable {
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     socket.setSSLParameters(parameters);
+    socket.startHandshake();
     return socket;
   }
 
@@ -80,10 +92,14 @@ public final class NodeConnection implements AutoCloseable {
     return exchange(new BasicClassicHttpRequest("GET", "/health"), () -> false).status == 200;
   }
 
-  /** Each time the patience runs out before a reply begins, asks whether to keep waiting. */
-  public Reply query(String sql, BooleanSupplier keepWaiting) throws IOException {
+  /**
+   * Asks the node to give up after so many seconds. Each time the patience runs out before a reply
+   * begins, asks whether to keep waiting.
+   */
+  public Reply query(String sql, long timeoutSeconds, BooleanSupplier keepWaiting)
+      throws IOException {
     byte[] body = sql.getBytes(UTF_8);
-    var request = new BasicClassicHttpRequest("POST", "/v1/query?format=tsv");
+    var request = new BasicClassicHttpRequest("POST", "/v1/query?format=tsv&timeout=" + timeoutSeconds);
     request.addHeader("Authorization", "Bearer " + credentials.token());
     request.addHeader("Content-Length", body.length);
     request.setEntity(new ByteArrayEntity(body, null));
@@ -122,7 +138,7 @@ public final class NodeConnection implements AutoCloseable {
         return;
       }
       if (!keepWaiting.getAsBoolean()) {
-        throw new IOException(node + " is silent");
+        throw new SocketTimeoutException(node + " is silent");
       }
     }
   }

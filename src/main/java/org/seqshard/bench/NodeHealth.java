@@ -1,5 +1,7 @@
 package org.seqshard.bench;
 
+import java.util.Map;
+import java.net.SocketTimeoutException;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -18,15 +20,23 @@ import org.seqshard.client.Credentials;
  */
 final class NodeHealth implements AutoCloseable {
   private final Set<URI> down = ConcurrentHashMap.newKeySet();
+  private final Credentials credentials;
+  private final Duration patience;
+
+  /** Kept between checks, as a busy node should not also have to shake hands for each. */
+  private final Map<URI, NodeConnection> idle = new ConcurrentHashMap<>();
+
   private final AsyncLoadingCache<URI, Boolean> checks;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   NodeHealth(Credentials credentials, Duration patience) {
+    this.credentials = credentials;
+    this.patience = patience;
     checks =
         Caffeine.newBuilder()
             .expireAfterWrite(patience.dividedBy(2))
             .executor(Thread::startVirtualThread)
-            .buildAsync(node -> check(node, credentials, patience));
+            .buildAsync(this::check);
     var _ = timer.scheduleWithFixedDelay(this::recheck, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -34,17 +44,46 @@ final class NodeHealth implements AutoCloseable {
     var _ = checks.getAll(down);
   }
 
-  private boolean check(URI node, Credentials credentials, Duration patience) {
-    try (var connection = new NodeConnection(node, credentials, patience)) {
-      if (connection.isAlive()) {
-        down.remove(node);
-        return true;
-      }
-    } catch (IOException _) {
-      // As good as a refusal.
+  /** Connects ahead of the first check. */
+  void watch(URI node) throws IOException {
+    if (!idle.containsKey(node)) {
+      keep(new NodeConnection(node, credentials, patience, NodeConnection.FIRST_CONTACT));
     }
-    down.add(node);
-    return false;
+  }
+
+  private void keep(NodeConnection connection) {
+    if (idle.putIfAbsent(connection.node(), connection) != null) {
+      connection.close();
+    }
+  }
+
+  private boolean check(URI node) {
+    boolean alive = isAlive(node);
+    var _ = alive ? down.remove(node) : down.add(node);
+    return alive;
+  }
+
+  private boolean isAlive(URI node) {
+    NodeConnection kept = idle.remove(node);
+    try {
+      return isAlive(kept == null ? new NodeConnection(node, credentials, patience) : kept);
+    } catch (SocketTimeoutException _) {
+      return false;
+    } catch (IOException _) {
+      // A node may have closed an idle connection in good health.
+      return kept != null && isAlive(node);
+    }
+  }
+
+  private boolean isAlive(NodeConnection connection) throws IOException {
+    try {
+      boolean alive = connection.isAlive();
+      keep(connection);
+      return alive;
+    } catch (IOException failure) {
+      connection.close();
+      throw failure;
+    }
   }
 
   /** Checks now, unless another connection just did. */
@@ -64,5 +103,6 @@ final class NodeHealth implements AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
+    idle.values().forEach(NodeConnection::close);
   }
 }

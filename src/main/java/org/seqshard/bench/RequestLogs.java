@@ -1,5 +1,10 @@
 package org.seqshard.bench;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,12 +19,15 @@ import org.seqshard.common.SeqshardException;
 public final class RequestLogs {
   private RequestLogs() {}
 
-  public static Report merge(List<Path> logs, List<Long> faultMicros) throws IOException {
-    var dueTimes = new LongSummaryStatistics();
-    read(logs, request -> dueTimes.accept(request.dueMicros()));
-    var report = new Report(dueTimes.getMin(), faultMicros);
-    read(logs, report::add);
-    return report;
+  /** A report for each rate. */
+  public static SortedMap<Integer, Report> merge(List<Path> logs, List<Long> faultMicros)
+      throws IOException {
+    Map<Integer, Long> firstDue = new HashMap<>();
+    read(logs, request -> firstDue.merge(request.rate(), request.dueMicros(), Math::min));
+    SortedMap<Integer, Report> reports = new TreeMap<>();
+    firstDue.forEach((rate, due) -> reports.put(rate, new Report(due, faultMicros)));
+    read(logs, request -> requireNonNull(reports.get(request.rate())).add(request));
+    return reports;
   }
 
   private static void read(List<Path> logs, Consumer<Request> requests) throws IOException {

@@ -1,5 +1,6 @@
 package org.seqshard.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,10 +29,17 @@ final class BenchReportCommand implements Callable<Integer> {
     return print(RequestLogs.merge(logs, faultMicros)) ? ExitCode.OK : ExitCode.FAILED;
   }
 
-  /** Returns whether every request was answered. */
-  static boolean print(Report report) throws IOException {
-    Terminal.table(Report.COLUMNS, report.rows());
-    report.errors().forEach((error, count) -> System.err.println(count + " failed: " + error));
-    return report.errors().isEmpty();
+  /** Prints a table for each rate, and returns whether every request was answered. */
+  static boolean print(Map<Integer, Report> reports) throws IOException {
+    for (var step : reports.entrySet()) {
+      if (reports.size() > 1) {
+        System.out.printf("%n%d a second%n", step.getKey());
+      }
+      Terminal.table(Report.COLUMNS, step.getValue().rows());
+      step.getValue()
+          .errors()
+          .forEach((error, count) -> System.err.println(count + " failed: " + error));
+    }
+    return reports.values().stream().allMatch(report -> report.errors().isEmpty());
   }
 }

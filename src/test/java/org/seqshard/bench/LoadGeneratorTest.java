@@ -23,7 +23,7 @@ class LoadGeneratorTest {
   void loadedCohortAnswersTheTrafficRightly(@TempDir Path folder) throws IOException {
     var cohort = new Cohort(new CohortSpec(1, 60_000, 2, true, false));
     var schedule =
-        new Schedule(40, Duration.ZERO, Duration.ofSeconds(1), 4, Duration.ofSeconds(5), 4, 1);
+        new Schedule(List.of(40), Duration.ZERO, Duration.ofSeconds(1), 4, Duration.ofSeconds(5), 4, 1, Schedule.Share.ALL);
     try (var cluster = new TestCluster(folder, 1)) {
       Client client = cluster.client();
       assertEquals(1, Loader.load(client, cohort.samples(0, 4)).version());
@@ -32,8 +32,9 @@ class LoadGeneratorTest {
       var _ = cluster.query(traffic.census(0).sql());
 
       var generator = new LoadGenerator(client, cohort, schedule);
-      var report = new Report(generator.measuredFromMicros(), List.of());
+      var report = new Report(generator.measuredFromMicros(0), List.of());
       generator.run(report::add);
+      generator.close();
       Verdict verdict = generator.verify();
 
       assertEquals(40, report.requests());

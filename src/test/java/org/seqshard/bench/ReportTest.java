@@ -18,7 +18,7 @@ class ReportTest {
   /** Ten a second for 30 s. Two fail just after second 15, and the others take 1 ms. */
   private static Request request(long n) {
     String error = n == 151 || n == 152 ? "OVERLOADED" : "";
-    return new Request(START + n * 100_000, "fresh/gene", 1000, "a:1", 1, 1, 3, error);
+    return new Request(START + n * 100_000, 10, "fresh/gene", 1000, "a:1", 1, 1, 3, error);
   }
 
   private static Path log(Path file, int parity) throws IOException {
@@ -31,7 +31,7 @@ class ReportTest {
   void logsMergeAndFailuresCountAsInfinitelySlow(@TempDir Path folder) throws IOException {
     List<Path> logs = List.of(log(folder.resolve("odd"), 1), log(folder.resolve("even"), 0));
 
-    Report report = RequestLogs.merge(logs, List.of(START + 15_000_000));
+    Report report = RequestLogs.merge(logs, List.of(START + 15_000_000)).get(10);
 
     assertEquals(Map.of("OVERLOADED", 2L), report.errors());
     assertEquals(

@@ -114,12 +114,12 @@ public final class Comparison {
 
   /** The warm-up is a run of its own, so that its CPU time is left out. */
   private void serveTraffic(Duration time) throws IOException {
-    LoadGenerator warmUp = generator(time, 1);
-    warmUp.run(_ -> {});
-    requireRight(warmUp);
-
-    LoadGenerator measured = generator(time, 2);
-    var report = new Report(measured.measuredFromMicros(), List.of());
+    try (LoadGenerator warmUp = generator(time, 1)) {
+      warmUp.run(_ -> {});
+      requireRight(warmUp);
+    }
+    try (LoadGenerator measured = generator(time, 2)) {
+    var report = new Report(measured.measuredFromMicros(0), List.of());
     double before = cluster.cpuSeconds();
     measured.run(report::add);
     double seconds = cluster.cpuSeconds() - before;
@@ -128,18 +128,19 @@ public final class Comparison {
       throw new IllegalStateException("Some censuses failed: " + report.errors());
     }
     figures.accept(new Figure(Work.TRAFFIC, loaded, report.requests() / seconds, null));
+    }
   }
 
   private LoadGenerator generator(Duration time, long seed) throws IOException {
     var schedule =
         new Schedule(
-            CENSUSES_A_SECOND,
+            List.of(CENSUSES_A_SECOND),
             Duration.ZERO,
             time,
             Schedule.USUAL_CONNECTIONS,
             Duration.ofMillis(Schedule.USUAL_PATIENCE_MILLIS),
             Schedule.USUAL_CHECKED_SAMPLES,
-            seed);
+            seed, Schedule.Share.ALL);
     return new LoadGenerator(cluster.client(), cohort, schedule);
   }
 

@@ -96,12 +96,12 @@ final class Races {
     try (var node = new NodeConnection(client.nodes().getFirst(), client.credentials(), PATIENCE)) {
       long warm = System.nanoTime() + time.multipliedBy(2).toNanos();
       while (System.nanoTime() < warm) {
-        var _ = node.query(freshCensus(random).sql(), () -> false);
+        var _ = node.query(freshCensus(random).sql(), PATIENCE.toSeconds(), () -> false);
       }
       for (int i = 0; i < CENSUSES; i++) {
         String sql = censuses.get(i).sql();
         long start = System.nanoTime();
-        NodeConnection.Reply reply = node.query(sql, () -> false);
+        NodeConnection.Reply reply = node.query(sql, PATIENCE.toSeconds(), () -> false);
         ours.add((System.nanoTime() - start) / 1e6);
         if (reply.status() != 200) {
           throw new IllegalStateException("A census failed: " + reply.body());
