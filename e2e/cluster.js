@@ -13,9 +13,11 @@ const folders = new Set();
 /** Gives {code, stdout, stderr}, whatever the exit code. */
 export function run(program, args, env = {}) {
   const inherited = Object.entries(process.env).filter(([name]) => !name.startsWith("SEQSHARD_"));
+  // Only the release archive spends time on caches.
+  const caches = program.startsWith(root) ? { SEQSHARD_AOT: "off" } : {};
   const options = {
     cwd: scratch,
-    env: { ...Object.fromEntries(inherited), SEQSHARD_HOME: scratch, ...env },
+    env: { ...Object.fromEntries(inherited), SEQSHARD_HOME: scratch, ...caches, ...env },
   };
   return new Promise((resolve) => {
     execFile(program, args, options, (error, stdout, stderr) =>

@@ -1,15 +1,21 @@
 # shellcheck shell=bash
-# Makes the JVM's ahead-of-time caches, which halve the CPU that a node needs to start. They hold
-# for one JDK only, so they cannot be shipped. See journal/start-up.md.
+# Makes the JVM's ahead-of-time caches: linked classes, and the compiler's profiles of real traffic.
+# They hold for one JDK only, so they cannot be shipped. See journal/start-up.md.
+
+# The JVM drops a cache if a jar's date has changed, as it does in a copy. Builds never change.
+backdate_jars() {
+  find "$1" -maxdepth 2 -name '*.jar' -mtime -365 -exec touch -d 2020-01-01T00:00:00Z {} + \
+    2>/dev/null || true
+}
 
 rehearse() {
   local app=$1 caches=$2 work java=("$JAVA_HOME/bin/java" "@$1/jvm/all.options")
-  echo "Preparing seqshard to start quickly. This takes about half a minute, once." >&2
+  echo "Preparing seqshard to start quickly. This takes a minute or two, once." >&2
+  backdate_jars "$app"
   work=$(mktemp -d "$app/rehearsal.XXXXXX")
   if "${java[@]}" "@$app/jvm/node.options" "-XX:AOTCacheOutput=$work/node.aot" \
-    -cp "$app/seqshard.jar" org.seqshard.cli.Rehearsal "$work/node" \
-    "${java[@]}" "@$app/jvm/brief.options" "-XX:AOTCacheOutput=$work/client.aot" \
-    -jar "$app/seqshard.jar" query 'SELECT 1' </dev/null >"$work/log" 2>&1; then
+    -cp "$app/seqshard.jar" org.seqshard.cli.Rehearsal "$work/nodes" "$app" "$work/client.aot" \
+    </dev/null >"$work/log" 2>&1; then
     mkdir -p "$caches"
     mv "$work"/*.aot "$caches"
   else
@@ -26,6 +32,8 @@ aot_caches() {
   caches=$app/aot-$(cksum <"$JAVA_HOME/release" | tr ' ' -)
   if [[ ! -d $caches && $wanted == on && -w $app ]]; then
     rehearse "$app" "$caches"
+  elif [[ -d $caches && $wanted == on ]]; then
+    backdate_jars "$app"
   fi
   echo "$caches"
 }

@@ -1,16 +1,11 @@
 package org.seqshard.bench;
 
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.seqshard.common.InParallel;
 import org.seqshard.synth.Cohort;
@@ -114,7 +109,8 @@ final class AnswerCheck {
 
   private Verdict compare(int place) {
     int sample = drawn[place];
-    List<Kept> selecting = kept.stream().filter(answer -> hasTags(sample, bits(answer.census.tags()))).toList();
+    List<Kept> selecting =
+        kept.stream().filter(answer -> hasTags(sample, bits(answer.census.tags()))).toList();
     List<String> wrong = new ArrayList<>();
     for (String track : List.of(Cohort.PROMOTER, Cohort.GENE)) {
       List<Kept> answers = selecting.stream().filter(a -> a.census.track().equals(track)).toList();

@@ -1,6 +1,7 @@
 package org.seqshard.bench;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -57,7 +58,10 @@ final class Caller implements AutoCloseable {
       try {
         NodeConnection.Reply reply =
             connect(node)
-                .query(sql, timeoutSeconds, () -> System.nanoTime() < deadlineNanos && mayStillAnswer(node));
+                .query(
+                    sql,
+                    timeoutSeconds,
+                    () -> System.nanoTime() < deadlineNanos && mayStillAnswer(node));
         if (reply.status() == 200) {
           return new Outcome(node, tries, reply, "");
         }

@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.seqshard.client.Client;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
@@ -148,7 +147,8 @@ public final class LoadGenerator implements AutoCloseable {
     if (reply != null) {
       newestVersion.accumulateAndGet(reply.version(), Math::max);
       int generators = schedule.share().generators();
-      boolean keep = number / generators % Math.ceilDiv(allRequests / generators + 1, MOST_KEPT_ANSWERS) == 0;
+      boolean keep =
+          number / generators % Math.ceilDiv(allRequests / generators + 1, MOST_KEPT_ANSWERS) == 0;
       rows = check.take(census, reply.body(), keep);
       if (rows < 0 || reply.version() < leastVersion) {
         error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";

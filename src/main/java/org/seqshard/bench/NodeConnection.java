@@ -1,11 +1,11 @@
 package org.seqshard.bench;
 
-import java.net.SocketTimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -99,7 +99,8 @@ public final class NodeConnection implements AutoCloseable {
   public Reply query(String sql, long timeoutSeconds, BooleanSupplier keepWaiting)
       throws IOException {
     byte[] body = sql.getBytes(UTF_8);
-    var request = new BasicClassicHttpRequest("POST", "/v1/query?format=tsv&timeout=" + timeoutSeconds);
+    var request =
+        new BasicClassicHttpRequest("POST", "/v1/query?format=tsv&timeout=" + timeoutSeconds);
     request.addHeader("Authorization", "Bearer " + credentials.token());
     request.addHeader("Content-Length", body.length);
     request.setEntity(new ByteArrayEntity(body, null));

@@ -44,6 +44,7 @@ public record Request(
   }
 
   public String line() {
-    return Joiner.on('\t').join(dueMicros, rate, label, latencyMicros, node, tries, version, rows, error);
+    return Joiner.on('\t')
+        .join(dueMicros, rate, label, latencyMicros, node, tries, version, rows, error);
   }
 }

@@ -1,24 +1,23 @@
 package org.seqshard.cli;
 
-import java.util.Map;
-import java.util.Set;
-import java.util.Optional;
-import java.time.Instant;
-import java.util.LinkedHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
 import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.bench.LoadGenerator;
 import org.seqshard.bench.Report;
@@ -26,6 +25,8 @@ import org.seqshard.bench.Request;
 import org.seqshard.bench.Schedule;
 import org.seqshard.bench.Verdict;
 import org.seqshard.client.Client;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -49,7 +50,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "Measured (${DEFAULT-VALUE}).")
   private int seconds = 30;
 
-  @Option(names = "--warm-up", paramLabel = "N", description = "Seconds before that, at each rate (${DEFAULT-VALUE}).")
+  @Option(
+      names = "--warm-up",
+      paramLabel = "N",
+      description = "Seconds before that, at each rate (${DEFAULT-VALUE}).")
   private int warmUp = 10;
 
   @Option(names = "--connections", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

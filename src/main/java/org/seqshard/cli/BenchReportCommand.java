@@ -1,9 +1,9 @@
 package org.seqshard.cli;
 
-import java.util.Map;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.seqshard.bench.Report;
 import org.seqshard.bench.RequestLogs;

@@ -99,9 +99,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // gRPC and Helidon log through the JDK.
-    SLF4JBridgeHandler.removeHandlersForRootLogger();
-    SLF4JBridgeHandler.install();
+    logThroughSlf4j();
     NodeSetup setup = setup();
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
@@ -133,6 +131,12 @@ final class NodeCommand implements Callable<Integer> {
                         HUNG_DISK_SECONDS));
     sleepUninterruptibly(Duration.ofSeconds(1));
     Runtime.getRuntime().halt(ExitCode.FAILED);
+  }
+
+  /** gRPC and Helidon log through the JDK. */
+  static void logThroughSlf4j() {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
   }
 
   private static void stop(Node node) {

@@ -32,7 +32,9 @@ import org.slf4j.LoggerFactory;
 record WarmUp(Catalog catalog, Engines engines, Sql sql) {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LONGEST = Duration.ofSeconds(2);
-  private static final int CENSUSES = 100;
+  private static final int CENSUSES = 400;
+  private static final int USUAL_LENGTH = 24;
+  private static final int USUAL_MISMATCHES = 2;
 
   void run() {
     var cancellation = new Cancellation();
@@ -43,13 +45,16 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
       CatalogState state = pin.state();
       Dataset dataset = state.dataset();
       for (int i = 0; i < CENSUSES && !dataset.samples().isEmpty(); i++) {
+        // A random motif of the usual kind has no hits, so short ones take the rest of the path.
+        boolean usual = i % 2 == 0;
         String motif =
             random
-                .ints(lengthWithFewHits(state), 0, 4)
+                .ints(usual ? USUAL_LENGTH : lengthWithFewHits(state), 0, 4)
                 .mapToObj(base -> "ACGT".substring(base, base + 1))
                 .collect(Collectors.joining());
+        Query census = census(motif, usual ? USUAL_MISMATCHES : 0, dataset);
         try (var engine = engines.open(state, dataset, Search.SEEK, cancellation, _ -> {})) {
-          Result result = sql.run(census(motif, dataset), engine, cancellation);
+          Result result = sql.run(census, engine, cancellation);
           try (var _ = result.rows()) {
             OutputFormat.TSV.write(result, OutputStream.nullOutputStream());
           }
@@ -66,8 +71,9 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
     return (Long.SIZE - Long.numberOfLeadingZeros(bytes + 1) + 1) / 2;
   }
 
-  private static Query census(String motif, Dataset dataset) {
-    var where = new StringBuilder("motif = " + Query.literal(motif));
+  private static Query census(String motif, int mismatches, Dataset dataset) {
+    var where =
+        new StringBuilder("motif = " + Query.literal(motif) + " AND mismatches <= " + mismatches);
     dataset.trackNames().stream()
         .limit(1)
         .forEach(track -> where.append(" AND inside(locus, " + Query.literal(track) + ")"));

@@ -27,10 +27,16 @@ public final class Sql {
   /** A plan weighs its text and this much more, so the cache holds at most 1,000. */
   private static final int PLAN_WEIGHT = 2000;
 
+  private static final String CENSUS =
+      "SELECT sample, count(*) AS hits FROM matches WHERE motif = 'A' AND mismatches <= 2"
+          + " AND inside(locus, 'b')%s GROUP BY sample%s";
+
   private static final List<String> USUAL_QUERIES =
       List.of(
-          "SELECT sample, count(*) AS hits FROM matches WHERE motif = 'A' AND mismatches <= 2"
-              + " AND inside(locus, 'b') AND tagged(sample, 'c', 'd') GROUP BY sample",
+          CENSUS.formatted("", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c')", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c', 'd')", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c', 'd')", " ORDER BY sample"),
           "SELECT s.sample, count(m.motif) AS hits FROM samples s LEFT JOIN matches m"
               + " ON m.sample = s.sample AND m.motif IN ('A') GROUP BY s.sample ORDER BY hits DESC");
 

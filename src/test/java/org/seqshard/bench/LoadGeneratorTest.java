@@ -23,7 +23,15 @@ class LoadGeneratorTest {
   void loadedCohortAnswersTheTrafficRightly(@TempDir Path folder) throws IOException {
     var cohort = new Cohort(new CohortSpec(1, 60_000, 2, true, false));
     var schedule =
-        new Schedule(List.of(40), Duration.ZERO, Duration.ofSeconds(1), 4, Duration.ofSeconds(5), 4, 1, Schedule.Share.ALL);
+        new Schedule(
+            List.of(40),
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            4,
+            Duration.ofSeconds(5),
+            4,
+            1,
+            Schedule.Share.ALL);
     try (var cluster = new TestCluster(folder, 1)) {
       Client client = cluster.client();
       assertEquals(1, Loader.load(client, cohort.samples(0, 4)).version());

@@ -119,15 +119,15 @@ public final class Comparison {
       requireRight(warmUp);
     }
     try (LoadGenerator measured = generator(time, 2)) {
-    var report = new Report(measured.measuredFromMicros(0), List.of());
-    double before = cluster.cpuSeconds();
-    measured.run(report::add);
-    double seconds = cluster.cpuSeconds() - before;
-    requireRight(measured);
-    if (!report.errors().isEmpty()) {
-      throw new IllegalStateException("Some censuses failed: " + report.errors());
-    }
-    figures.accept(new Figure(Work.TRAFFIC, loaded, report.requests() / seconds, null));
+      var report = new Report(measured.measuredFromMicros(0), List.of());
+      double before = cluster.cpuSeconds();
+      measured.run(report::add);
+      double seconds = cluster.cpuSeconds() - before;
+      requireRight(measured);
+      if (!report.errors().isEmpty()) {
+        throw new IllegalStateException("Some censuses failed: " + report.errors());
+      }
+      figures.accept(new Figure(Work.TRAFFIC, loaded, report.requests() / seconds, null));
     }
   }
 
@@ -140,7 +140,8 @@ public final class Comparison {
             Schedule.USUAL_CONNECTIONS,
             Duration.ofMillis(Schedule.USUAL_PATIENCE_MILLIS),
             Schedule.USUAL_CHECKED_SAMPLES,
-            seed, Schedule.Share.ALL);
+            seed,
+            Schedule.Share.ALL);
     return new LoadGenerator(cluster.client(), cohort, schedule);
   }
 
