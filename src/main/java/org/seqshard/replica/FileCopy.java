@@ -1,8 +1,12 @@
 package org.seqshard.replica;
 
+import static java.util.concurrent.CompletableFuture.runAsync;
+
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Striped;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -19,6 +23,7 @@ import org.seqshard.wire.FetchReply;
 import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.FileTransferGrpc;
+import org.seqshard.wire.Recipe;
 import org.seqshard.wire.SpreadReply;
 import org.seqshard.wire.SpreadRequest;
 
@@ -35,6 +40,7 @@ public final class FileCopy {
   private final FileStore store;
   private final Downloads downloads;
   private final Claims claims;
+  private final Remakes remakes;
   private final Semaphore pulls = new Semaphore(MAX_PULLS, true);
   private final Semaphore backgroundPulls = new Semaphore(MAX_BACKGROUND_PULLS, true);
   private final RateLimiter backgroundRate = RateLimiter.create(BACKGROUND_BYTES_PER_SECOND);
@@ -46,6 +52,7 @@ public final class FileCopy {
     this.store = store;
     this.downloads = new Downloads(peers, isUp);
     this.claims = new Claims(store);
+    this.remakes = new Remakes(store);
   }
 
   public Claims claims() {
@@ -96,15 +103,17 @@ public final class FileCopy {
 
   void fetchHere(FetchRequest request) {
     claims.add(request.getFilesList(), request.getClaim());
+    claims.add(Lists.transform(request.getRecipesList(), Recipe::getOutput), request.getClaim());
     List<String> sources = request.getSourcesList().stream().filter(s -> !s.equals(self)).toList();
-    var copies =
-        request.getFilesList().stream()
-            .map(
-                file ->
-                    CompletableFuture.runAsync(
-                        () -> pull(file, sources, request), Thread::startVirtualThread))
-            .toArray(CompletableFuture<?>[]::new);
-    Calls.await(CompletableFuture.allOf(copies));
+    List<CompletableFuture<Void>> work = new ArrayList<>();
+    for (FileRef file : request.getFilesList()) {
+      work.add(runAsync(() -> pull(file, sources, request), Thread::startVirtualThread));
+    }
+    for (Recipe recipe : request.getRecipesList()) {
+      Runnable remake = () -> unlessHeld(recipe.getOutput(), () -> remakes.make(recipe));
+      work.add(runAsync(remake, Remakes::startThread));
+    }
+    Calls.await(CompletableFuture.allOf(work.toArray(CompletableFuture<?>[]::new)));
   }
 
   private void pull(FileRef file, List<String> sources, FetchRequest request) {
@@ -113,15 +122,25 @@ public final class FileCopy {
     }
     Semaphore turn = request.getBackground() ? backgroundPulls : pulls;
     turn.acquireUninterruptibly();
+    try {
+      unlessHeld(
+          file,
+          () -> downloads.trySources(file, sources, source -> download(file, source, request)));
+    } finally {
+      turn.release();
+    }
+  }
+
+  /** Waits for any other thread that is getting the same file. */
+  private void unlessHeld(FileRef file, Runnable getting) {
     Lock lock = files.get(file.getName());
     lock.lock();
     try {
       if (!store.holds(file)) {
-        downloads.trySources(file, sources, source -> download(file, source, request));
+        getting.run();
       }
     } finally {
       lock.unlock();
-      turn.release();
     }
   }
 

@@ -86,8 +86,10 @@ final class Spread {
   }
 
   private void startChildren(int parent, List<String> sources) {
-    int first = parent * CHILDREN + 1;
-    for (int place = first; place < Math.min(tree.size(), first + CHILDREN); place++) {
+    // With nothing to copy, no node need wait for another.
+    int children = request.getFetch().getFilesCount() == 0 ? tree.size() : CHILDREN;
+    int first = parent * children + 1;
+    for (int place = first; place < Math.min(tree.size(), first + children); place++) {
       var child = new Fetch(place, sources, nanoClock.getAsLong());
       running.add(child);
       awaited.add(child);

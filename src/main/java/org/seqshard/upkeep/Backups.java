@@ -121,7 +121,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       var _ = store.open(file);
     }
     var request = FetchRequest.newBuilder().addAllFiles(files).setClaim(build);
-    List<Holder> holders = new Holders(catalog, copy).ofNew(state, range, request);
+    List<Holder> holders = new Holders(catalog, copy).ofNew(state, range, List.of(request));
     // This node's disk need not have room for the whole backup.
     files.forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), build));
     return NewRange.newBuilder()

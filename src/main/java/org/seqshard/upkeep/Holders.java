@@ -16,6 +16,8 @@ import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Recipe;
 import org.seqshard.wire.SpreadReply;
 import org.seqshard.wire.SpreadRequest;
 
@@ -41,33 +43,34 @@ record Holders(Catalog catalog, FileCopy copy) {
     return InParallel.sideBySide(nodes, hold);
   }
 
-  /** Enough of the range's replicas, for files that only this node has so far. */
-  List<Holder> ofNew(CatalogState state, Range range, List<FileRef> files) {
-    return ofNew(state, range, request(state, files));
+  /**
+   * Enough of the range's replicas, for files that this node has merged. They merge suffixes for
+   * themselves; bins take several times as long to merge as to copy.
+   */
+  List<Holder> ofMerged(CatalogState state, Range range, List<Recipe> merged) {
+    FetchRequest.Builder copying = request(state, Rewriter.outputs(merged));
+    return range.getKind() == RangeKind.SUFFIX_RANGE
+        ? ofNew(state, range, List.of(request(state, List.of()).addAllRecipes(merged), copying))
+        : ofNew(state, range, List.of(copying));
   }
 
-  /** The same, at the request's own rate and with its claim. */
-  List<Holder> ofNew(CatalogState state, Range range, FetchRequest.Builder fetch) {
+  /** Enough of the range's replicas, for files of this node, by the first way that reaches them. */
+  List<Holder> ofNew(CatalogState state, Range range, List<FetchRequest.Builder> ways) {
     var placement = Placement.of(state, catalog::downFor);
-    int enough = placement.enoughOf(range.getReplicasCount());
     var request =
         SpreadRequest.newBuilder()
-            .setFetch(fetch)
             .addAllNodes(range.getReplicasList().stream().filter(placement::isUp).toList())
-            .setEnough(enough);
-    SpreadReply reply = copy.spread(request.build());
-    if (reply.getHoldersCount() < enough) {
-      throw new SeqshardException(
-          ErrorCode.UNAVAILABLE,
-          "Only %d of %d replicas took the new files. %s"
-              .formatted(
-                  reply.getHoldersCount(),
-                  range.getReplicasCount(),
-                  reply.getFailuresCount() == 0
-                      ? "The others are down."
-                      : reply.getFailures(0).getMessage()));
+            .setEnough(placement.enoughOf(range.getReplicasCount()));
+    String trouble = "Too many are down.";
+    for (FetchRequest.Builder way : ways) {
+      SpreadReply reply = copy.spread(request.setFetch(way).build());
+      if (reply.getHoldersCount() >= request.getEnough()) {
+        return reply.getHoldersList().stream().map(state::holder).toList();
+      }
+      trouble = reply.getFailuresCount() == 0 ? trouble : reply.getFailures(0).getMessage();
     }
-    return reply.getHoldersList().stream().map(state::holder).toList();
+    throw new SeqshardException(
+        ErrorCode.UNAVAILABLE, "Too few replicas took the new files. " + trouble);
   }
 
   /** Makes the node a replica of those of the ranges that still have the files of this state. */

@@ -10,6 +10,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeFiles;
+import org.seqshard.wire.Recipe;
 import org.seqshard.wire.ReplaceFiles;
 
 /** Replaces some files of a range with one of each kind. Loads go on meanwhile. */
@@ -17,7 +18,7 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
   void run(CatalogState begun, Range range, List<FileRef> inputs) {
     // The pin keeps clean-up off the outputs, however long the merge takes.
     try (var _ = catalog.pin()) {
-      List<FileRef> outputs =
+      List<Recipe> merged =
           new Rewriter(store, begun).merge(inputs, range.getLow(), range.getHigh());
       CatalogState state = catalog.current();
       var replace =
@@ -26,8 +27,8 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
               .setAdded(
                   RangeFiles.newBuilder()
                       .setRange(range.getId())
-                      .addAllFiles(outputs)
-                      .addAllHolders(holders.ofNew(state, still(state, range), outputs)));
+                      .addAllFiles(Rewriter.outputs(merged))
+                      .addAllHolders(holders.ofMerged(state, still(state, range), merged)));
       catalog
           .submit(Command.newBuilder().setReplaceFiles(replace).setClaim(state.index()))
           .orThrow();

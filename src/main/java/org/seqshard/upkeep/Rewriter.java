@@ -18,6 +18,7 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Recipe;
 
 /**
  * Writes files of one catalog state again, without what none of its retained versions shows. Files
@@ -36,8 +37,8 @@ final class Rewriter {
   }
 
   /** At most one file of each kind, with the keys from low up to high. */
-  List<FileRef> merge(List<FileRef> files, Bound low, Bound high) {
-    List<FileRef> merged = new ArrayList<>();
+  List<Recipe> merge(List<FileRef> files, Bound low, Bound high) {
+    List<Recipe> merged = new ArrayList<>();
     for (List<FileRef> ofKind : MergePolicy.byKind(files)) {
       List<StoredFile> inputs = store.open(ofKind);
       Optional<FileRef> output =
@@ -52,9 +53,14 @@ final class Rewriter {
                   store);
       // A merge is long, and damage that came after a check would get fresh checksums.
       inputs.forEach(StoredFile::checkWhole);
-      output.ifPresent(merged::add);
+      var recipe = Recipe.newBuilder().addAllInputs(ofKind).setLow(low).setHigh(high);
+      output.ifPresent(file -> merged.add(recipe.setOutput(file).build()));
     }
     return merged;
+  }
+
+  static List<FileRef> outputs(List<Recipe> recipes) {
+    return recipes.stream().map(Recipe::getOutput).toList();
   }
 
   /** Where to halve a range, unless it is one family or a handful of suffixes. */

@@ -17,8 +17,8 @@ import org.seqshard.wire.Bound;
 import org.seqshard.wire.BuildRecord;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
-import org.seqshard.wire.NewRange;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Recipe;
 import org.seqshard.wire.SplitRange;
 
 /**
@@ -68,19 +68,20 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
     }
   }
 
+  private record Part(Bound low, Bound high, List<Recipe> files) {}
+
   /** The two parts of the files that have been cut so far. */
   private final class Halves {
     private final Range original;
-    private final List<NewRange.Builder> parts;
+    private final List<Part> parts;
     private List<FileRef> done = List.of();
 
     Halves(Range range, Bound cut) {
-      var part = NewRange.newBuilder().setKind(range.getKind());
       this.original = range;
       this.parts =
           List.of(
-              part.clone().setLow(range.getLow()).setHigh(cut),
-              part.clone().setLow(cut).setHigh(range.getHigh()));
+              new Part(range.getLow(), cut, new ArrayList<>()),
+              new Part(cut, range.getHigh(), new ArrayList<>()));
     }
 
     /** Cuts and copies the files that the range has gained, and gives the command. */
@@ -93,8 +94,8 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
       List<FileRef> gained = new ArrayList<>(range.getFilesList());
       gained.removeAll(done);
       var rewriter = new Rewriter(store, state);
-      for (NewRange.Builder part : parts) {
-        part.addAllFiles(rewriter.merge(gained, part.getLow(), part.getHigh()));
+      for (Part part : parts) {
+        part.files.addAll(rewriter.merge(gained, part.low, part.high));
       }
       done = range.getFilesList();
       return copy(catalog.current());
@@ -104,9 +105,14 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
       Range range = Merge.still(state, original);
       var split =
           SplitRange.newBuilder().setRange(original.getId()).setBasis(Ranges.fingerprint(done));
-      for (NewRange.Builder part : parts) {
-        split.addParts(
-            part.clone().addAllHolders(holders.ofNew(state, range, part.getFilesList())));
+      for (Part part : parts) {
+        split
+            .addPartsBuilder()
+            .setKind(range.getKind())
+            .setLow(part.low)
+            .setHigh(part.high)
+            .addAllFiles(Rewriter.outputs(part.files))
+            .addAllHolders(holders.ofMerged(state, range, part.files));
       }
       return Command.newBuilder().setSplitRange(split).setClaim(state.index());
     }

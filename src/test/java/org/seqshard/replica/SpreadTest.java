@@ -87,7 +87,8 @@ class SpreadTest {
   }
 
   private SpreadReply spread(int nodes, int enough, Consumer<String> beforeFetch) {
-    var request = SpreadRequest.newBuilder().addAllNodes(nodes(nodes)).setEnough(enough).build();
+    var request = SpreadRequest.newBuilder().addAllNodes(nodes(nodes)).setEnough(enough);
+    request.getFetchBuilder().addFilesBuilder();
     BiConsumer<String, FetchRequest> fetch =
         (node, asked) -> {
           beforeFetch.accept(node);
@@ -97,7 +98,7 @@ class SpreadTest {
           }
           have.add(node);
         };
-    return new Spread(ROOT, request, fetch, clock).run();
+    return new Spread(ROOT, request.build(), fetch, clock).run();
   }
 
   private static List<String> nodes(int count) {

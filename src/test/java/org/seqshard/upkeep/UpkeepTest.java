@@ -5,17 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.catalog.Outcome;
@@ -23,6 +26,7 @@ import org.seqshard.catalog.Pin;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.replica.Placement;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileKind;
@@ -122,6 +126,47 @@ class UpkeepTest {
       assertEquals(index + 1, test.state().index());
       assertEquals(absent.store.names().size() - files, chunks.get());
     }
+  }
+
+  @Test
+  void replicasMergeSuffixesForThemselvesAndCopyOnlyBins() {
+    try (var test = new SteppedCluster(folder, 2, LARGE)) {
+      test.load();
+      test.load();
+      test.load();
+      Set<FileRef> before = files(test.state().ranges());
+      var chunks = new AtomicInteger();
+      test.cluster.beforeCall = call -> chunks.addAndGet(call.method().equals("ReadChunk") ? 1 : 0);
+
+      test.settle();
+
+      assertFalse(before.containsAll(files(test.state().ranges(RangeKind.SUFFIX_RANGE))));
+      Set<FileRef> bins = files(test.state().ranges(RangeKind.BIN_RANGE));
+      assertEquals(Sets.difference(bins, before).size(), chunks.get());
+      test.assertSound();
+    }
+  }
+
+  @Test
+  void replicaThatCannotMergeSuffixesCopiesTheResult() {
+    try (var test = new SteppedCluster(folder, 2, LARGE)) {
+      test.load();
+      test.load();
+      test.load();
+      Range range = test.state().ranges(RangeKind.SUFFIX_RANGE).getFirst();
+      String merger = Collections.min(range.getReplicasList(), Placement.byLot(range.getId()));
+      Node other = test.node(test.node(0).name.equals(merger) ? 1 : 0);
+      other.store.delete(range.getFiles(0).getName());
+
+      while (test.cluster.live().stream().anyMatch(node -> test.upkeep(node).rewrite())) {}
+
+      assertEquals(1, test.state().range(range.getId()).orElseThrow().getFilesCount());
+      test.cluster.assertTwoLiveCopies();
+    }
+  }
+
+  private static Set<FileRef> files(List<Range> ranges) {
+    return ranges.stream().flatMap(r -> r.getFilesList().stream()).collect(Collectors.toSet());
   }
 
   @Test
