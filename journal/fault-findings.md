@@ -11,7 +11,7 @@ The harness was written apart from the engine, from the interface and the docs, 
 | **A load could hang for ever.** If `100 Continue` is over 5 s late, the JDK 25 client takes it for the final reply and waits for the end of its body. An upload that merely queues behind others can be that late. | `RECOVERY`: a client was stuck after a cut link. Its stack led to the JDK's `Exchange.expectContinue`. | The client no longer sends `Expect`. A refused upload now costs its transfer. Retrying on a 100 was the other option, but on a busy node every try would be late. |
 | **A damaged `catalog/identity` kept a node from starting,** and a restart of everything then waited for that voter. | `RECOVERY`, by accident: the harness had not synced a folder that it rolled back, and a later loss of power emptied the file. | The node draws a new identity. The harness syncs. |
 
-Each fix has a regression test. One gap was found by reading and is left open: a stored file is checked on first use and when its time changes, so damage that leaves the time alone, or lands in the middle of a read, is served until the scrub comes by. The docs state it as a limit.
+Each fix has a regression test. Two more gaps were found by reading: damage that leaves a file's time alone (`checks-on-read.md`), and a disk that hangs (`silent-nodes.md`).
 
 No run on one machine gave a wrong answer or a version that went back. Before the last check, 20 runs on 3 to 7 nodes had injected 412 faults, compared 429,801 answers and acknowledged 3,209 changes. The machine was shared and overloaded, so most ran with the quick compiler only, and with loads at normal priority.
 

@@ -11,3 +11,15 @@ The first rule was 2 s for the first node tried and 10 s for each other, and any
 | A stall of the client itself counted as the node's silence. | Silence is counted in ticks of the client's timer. |
 
 Never giving up on the last node was considered and not built: a script with one URL would hang for as long as that node is paused. The message for a broken connection now carries its cause, so that a recurrence can be told from silence.
+
+## A node whose disk hangs
+
+Such a node answers pings and `/health`, so no one gives up on it. Every build that it takes part in waits, and so does every later load.
+
+| option | judged |
+| --- | --- |
+| report the stall in heartbeats, so that the node counts as down | It mends itself. But the node must also give up the catalog's lead, its builds and its clients, and each of those steps may touch the disk. Not built. |
+| a time limit on each call | A build may rightly take an hour. Not built. |
+| **end the process** | One step, after which all is as after a kill. It needs a supervisor or an operator to start the node again, and a stall of storage that all nodes share ends them all. |
+
+The probe overwrites one byte and syncs no metadata, so it should not queue behind a merge's unwritten data. The limit is 30 ticks of a timer, so a paused process does not trip it. In the harness, with a frozen file system under a follower and under the leader, each node ended, and no change and no query to another node failed.

@@ -5,6 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -25,6 +28,8 @@ public class BlockChecks {
     DIRECT,
     /** CRC-32C of a copy in an array of the thread's own. */
     COPY,
+    /** The same, copied word by word. */
+    WORDS,
     /** Four lanes of multiply and rotate, in Java. */
     MULTIPLY
   }
@@ -33,6 +38,8 @@ public class BlockChecks {
   static final int BLOCK = Integer.getInteger("block");
   static final int READS = 400_000;
   static final long ODD = 0x9E3779B185EBCA87L;
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   static final ThreadLocal<byte[]> COPY = ThreadLocal.withInitial(() -> new byte[BLOCK]);
 
   public static void main(String[] args) throws IOException {
@@ -87,6 +94,13 @@ public class BlockChecks {
     var crc = new CRC32C();
     if (WAY == Way.DIRECT) {
       crc.update(file.asSlice(at, BLOCK).asByteBuffer());
+    } else if (WAY == Way.WORDS) {
+      byte[] copy = COPY.get();
+      MemorySegment block = file.asSlice(at, BLOCK);
+      for (int i = 0; i < BLOCK; i += Long.BYTES) {
+        LONGS.set(copy, i, block.get(JAVA_LONG_UNALIGNED, i));
+      }
+      crc.update(copy, 0, BLOCK);
     } else {
       byte[] copy = COPY.get();
       MemorySegment.copy(file, JAVA_BYTE, at, copy, 0, BLOCK);

@@ -31,6 +31,7 @@ final class PartSender {
   void send(Supplier<List<MemorySegment>> source) {
     try {
       List<MemorySegment> parts = source.get();
+      var sealed = SealedParts.of(parts);
       var head = PartsChunk.newBuilder();
       parts.forEach(part -> head.addLengths(part.byteSize()));
       call.onNext(head.build());
@@ -45,6 +46,7 @@ final class PartSender {
         }
       }
       flush(buffer);
+      sealed.requireUnchanged();
       call.onCompleted();
     } catch (RuntimeException | Error e) {
       call.onError(RpcErrors.toStatus(e));

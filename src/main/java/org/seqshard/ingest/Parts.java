@@ -33,10 +33,11 @@ final class Parts {
   private final PartSource local;
   private final Path scratch;
 
-  /** The parts are readable until this is closed. */
+  /** The parts are readable until this is closed, which throws if they were damaged meanwhile. */
   static final class Pulled implements AutoCloseable {
     private final Map<String, List<MemorySegment>> byNode = new ConcurrentHashMap<>();
     private final List<Spill> lanes;
+    private volatile SealedParts own = SealedParts.of(List.of());
 
     private Pulled(List<Spill> lanes) {
       this.lanes = lanes;
@@ -54,6 +55,7 @@ final class Parts {
     @Override
     public void close() {
       lanes.forEach(Spill::close);
+      own.requireUnchanged();
     }
   }
 
@@ -87,6 +89,7 @@ final class Parts {
   Pulled pull(Map<String, PartsRequest> requests) {
     // In a random order, or every builder would start with the same node.
     List<String> nodes = new ArrayList<>(requests.keySet());
+    nodes.remove(self);
     Collections.shuffle(nodes);
     Queue<String> waiting = new ConcurrentLinkedQueue<>(nodes);
     int lanes = Math.min(LANES, nodes.size());
@@ -94,6 +97,10 @@ final class Parts {
     try {
       InParallel.sideBySide(pulled.lanes, lane -> drain(waiting, requests, lane))
           .forEach(pulled.byNode::putAll);
+      if (requests.containsKey(self)) {
+        pulled.own = SealedParts.of(local.read(requests.get(self)));
+        pulled.byNode.put(self, pulled.own.parts());
+      }
       return pulled;
     } catch (RuntimeException e) {
       pulled.close();
@@ -107,13 +114,9 @@ final class Parts {
     List<Received> received = new ArrayList<>();
     for (String node; (node = waiting.poll()) != null; ) {
       PartsRequest request = requireNonNull(requests.get(node));
-      if (node.equals(self)) {
-        byNode.put(node, local.read(request));
-      } else {
-        long offset = lane.size();
-        List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
-        received.add(new Received(node, offset, lengths));
-      }
+      long offset = lane.size();
+      List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
+      received.add(new Received(node, offset, lengths));
     }
     MemorySegment all = lane.read();
     for (Received one : received) {

@@ -57,7 +57,7 @@ public final class FileFormat {
   /** The CRC-32C of bytes of any size, mapped or not. */
   public static int checksum(MemorySegment bytes) {
     var crc = new CRC32C();
-    byte[] copy = new byte[CHECKSUM_STEP_BYTES];
+    byte[] copy = new byte[(int) Math.min(CHECKSUM_STEP_BYTES, bytes.byteSize())];
     for (long at = 0; at < bytes.byteSize(); at += copy.length) {
       int step = (int) Math.min(copy.length, bytes.byteSize() - at);
       MemorySegment.copy(bytes, BYTE, at, copy, 0, step);

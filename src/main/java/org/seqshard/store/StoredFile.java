@@ -81,7 +81,7 @@ public final class StoredFile {
     return body.get(LONG, offset);
   }
 
-  /** Checks the blocks that a stretch touches, at about 40 ns each, and allocates nothing. */
+  /** Checks the blocks that a stretch touches, at 25 to 50 ns each, and allocates nothing. */
   public void check(long offset, long bytes) {
     Objects.checkFromIndexSize(offset, bytes, body.byteSize());
     for (long block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + bytes; block++) {

@@ -17,12 +17,19 @@ public final class BitRot {
 
   /** A second flip of the same bit mends the file. */
   public static void flip(Path file, long bit) {
+    flip(file, bit / Byte.SIZE, new byte[] {(byte) (1 << (bit % Byte.SIZE))});
+  }
+
+  /** Flips the bits that are set in a pattern, which is laid over the file at an offset. */
+  public static void flip(Path file, long offset, byte[] pattern) {
     try (var channel = FileChannel.open(file, READ, WRITE)) {
       FileTime modified = Files.getLastModifiedTime(file);
-      ByteBuffer one = ByteBuffer.allocate(1);
-      channel.read(one, bit / Byte.SIZE);
-      one.put(0, (byte) (one.get(0) ^ (1 << (bit % Byte.SIZE))));
-      channel.write(one.clear(), bit / Byte.SIZE);
+      byte[] bytes = new byte[pattern.length];
+      channel.read(ByteBuffer.wrap(bytes), offset);
+      for (int i = 0; i < bytes.length; i++) {
+        bytes[i] ^= pattern[i];
+      }
+      channel.write(ByteBuffer.wrap(bytes), offset);
       Files.setLastModifiedTime(file, modified);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -7,16 +7,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -27,6 +26,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.replica.Placement;
+import org.seqshard.store.BitRot;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileKind;
@@ -260,18 +260,41 @@ class UpkeepTest {
   }
 
   @Test
+  void mergesDoNotLaunderSilentDamage() {
+    try (var test = new SteppedCluster(folder, 2, LARGE)) {
+      test.load();
+      test.load();
+      test.load();
+      var random = new SplittableRandom(1);
+      for (Range range : test.state().ranges()) {
+        // Each file stays sound on one node, and whichever node merges has damaged inputs.
+        for (FileRef file : range.getFilesList()) {
+          Node node = test.node(random.nextInt(2));
+          node.store.open(file);
+          BitRot.flip(
+              node.store.path(file.getName()), random.nextLong(file.getBytes() * Byte.SIZE));
+        }
+      }
+
+      test.cluster.live().forEach(node -> test.upkeep(node).rewrite());
+      for (int round = 0; round < 3; round++) {
+        test.pass(Scrub.LEAST_ROUND);
+        test.cluster.live().forEach(node -> test.upkeep(node).tidy());
+      }
+      test.settle();
+
+      test.assertSound();
+    }
+  }
+
+  @Test
   void scrubReplacesAFileDamagedWithoutTrace() throws IOException {
     try (var test = new SteppedCluster(folder, 2, LARGE)) {
       test.load();
       Node node = test.node(0);
       Path path = node.store.path(test.rangesOf(node).getFirst().getFiles(0).getName());
       byte[] sound = Files.readAllBytes(path);
-      FileTime written = Files.getLastModifiedTime(path);
-      try (var file = new RandomAccessFile(path.toFile(), "rw")) {
-        file.seek(70);
-        file.write(~sound[70]);
-      }
-      Files.setLastModifiedTime(path, written);
+      BitRot.flip(path, 70 * Byte.SIZE);
 
       test.upkeep(node).tidy();
       test.pass(Scrub.LEAST_ROUND);
