@@ -5,6 +5,8 @@ import static org.seqshard.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 
 /**
  * How a column of numbers is stored: each as its excess over the least, in just enough bits, from
@@ -44,6 +46,11 @@ public record BitPacking(long least, int bits) {
   }
 
   public void write(LongArrayList values, FileOutput out) {
+    write(values, out::writeLong, out::writeByte);
+  }
+
+  /** Gives whole words first, and then the bytes of the last. */
+  public void write(LongArrayList values, LongConsumer words, IntConsumer lastBytes) {
     long word = 0;
     int filled = 0;
     for (int i = 0; i < values.size(); i++) {
@@ -51,13 +58,13 @@ public record BitPacking(long least, int bits) {
       word |= value << filled;
       filled += bits;
       if (filled >= Long.SIZE) {
-        out.writeLong(word);
+        words.accept(word);
         filled -= Long.SIZE;
         word = filled == 0 ? 0 : value >>> (bits - filled);
       }
     }
     for (; filled > 0; filled -= Byte.SIZE, word >>>= Byte.SIZE) {
-      out.writeByte((int) word);
+      lastBytes.accept((int) word);
     }
   }
 }

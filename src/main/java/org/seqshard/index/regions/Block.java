@@ -3,10 +3,12 @@ package org.seqshard.index.regions;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static org.seqshard.store.FileFormat.INT;
+import static org.seqshard.store.FileFormat.LONG;
 
+import java.lang.foreign.MemorySegment;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.spill.ByteReader;
 import org.seqshard.store.StoredFile;
 
 /**
@@ -14,6 +16,7 @@ import org.seqshard.store.StoredFile;
  * part is checked when it is first needed.
  */
 final class Block {
+  static final int HEADER_BYTES = 32;
   static final int LIST_COLUMNS = 8;
   static final int REGION_COLUMNS = 3;
 
@@ -40,7 +43,7 @@ final class Block {
   private final int regions;
   private final long detailsAt;
   private final long beyondAt;
-  private final long headAt;
+  private final long endAt;
   private PackedColumn @Nullable [] details;
   private PackedColumn @Nullable [] beyond;
 
@@ -54,20 +57,22 @@ final class Block {
     firstSample = entry.firstSample();
     lastSample = entry.lastSample();
     hintSample = firstSample;
-    headAt = entry.headAt();
+    long headAt = entry.headAt();
     file.check(headAt, entry.headBytes());
-    var head = new ByteReader(file.unchecked(), headAt);
-    lists = head.smallNumber();
-    regions = head.smallNumber();
-    long poolAt = headAt - head.number();
-    detailsAt = headAt - head.number();
-    beyondAt = headAt - head.number();
+    MemorySegment bytes = file.unchecked();
+    long poolAt = bytes.get(LONG, headAt);
+    detailsAt = bytes.get(LONG, headAt + Long.BYTES);
+    long countsAt = headAt + 2 * Long.BYTES;
+    beyondAt = detailsAt + bytes.get(INT, countsAt);
+    endAt = beyondAt + bytes.get(INT, countsAt + Integer.BYTES);
+    lists = bytes.get(INT, countsAt + 2 * Integer.BYTES);
+    regions = bytes.get(INT, countsAt + 3 * Integer.BYTES);
     pool = new Pool(file, poolAt, detailsAt - poolAt);
-    var table = PackedColumn.readTable(file.unchecked(), head, REGION_COLUMNS, regions);
+    var table = PackedColumn.readTable(bytes, headAt + HEADER_BYTES, REGION_COLUMNS, regions);
     startInBin = table[0];
     length = table[1];
     strand = table[2];
-    table = PackedColumn.readTable(file.unchecked(), head, LIST_COLUMNS, lists);
+    table = PackedColumn.readTable(bytes, strand.end(regions), LIST_COLUMNS, lists);
     sample = table[0];
     generation = table[1];
     ordinal = table[2];
@@ -122,7 +127,7 @@ final class Block {
 
   long beyond(int number, int list) {
     if (beyond == null) {
-      beyond = table(beyondAt, headAt, Beyond.COLUMNS, lists);
+      beyond = table(beyondAt, endAt, Beyond.COLUMNS, lists);
     }
     return beyond[number].get(list);
   }
@@ -137,8 +142,7 @@ final class Block {
 
   private PackedColumn[] table(long start, long end, int columns, int rows) {
     file.check(start, end - start);
-    return PackedColumn.readTable(
-        file.unchecked(), new ByteReader(file.unchecked(), start), columns, rows);
+    return PackedColumn.readTable(file.unchecked(), start, columns, rows);
   }
 
   long chromAt(int list) {

@@ -4,19 +4,11 @@ import java.util.BitSet;
 import org.seqshard.store.StoredFile;
 
 /**
- * What a file's directory says of a block.
+ * What a directory says of a block.
  *
  * @param headAt where the part that every reader needs begins
  */
-record BlockEntry(
-    StoredFile file,
-    int family,
-    boolean labels,
-    String track,
-    int firstSample,
-    int lastSample,
-    long headAt,
-    int headBytes) {
+record BlockEntry(StoredFile file, int firstSample, int lastSample, long headAt, int headBytes) {
   boolean mayHoldAny(BitSet samples) {
     int sample = samples.nextSetBit(firstSample);
     return sample >= 0 && sample <= lastSample;

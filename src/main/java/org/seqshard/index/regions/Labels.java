@@ -6,8 +6,10 @@ import static org.seqshard.store.FileFormat.LONG;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongHashSet;
 import com.google.common.hash.Hashing;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
@@ -71,18 +73,20 @@ public final class Labels {
     List<String> tracks = scan.getLeft().getRegions().getTracksList();
     BitSet samples = Dataset.toIds(scan.getSamples());
     var row = new Row();
-    for (int key : scan.getFamilies().getKeysList()) {
-      for (BlockEntry block :
-          range.entries(
-              key, b -> b.labels() && tracks.contains(b.track()) && b.mayHoldAny(samples))) {
-        new Block(block)
-            .pool.forEach(
-                blob -> {
-                  if (blob.byteSize() == Long.BYTES && labels.contains(label(blob.get(LONG, 0)))) {
-                    row.family = (int) (blob.get(LONG, 0) % Candidate.KEYS);
-                    rows.add(row);
-                  }
-                });
+    Consumer<MemorySegment> addIfSought =
+        blob -> {
+          if (blob.byteSize() == Long.BYTES && labels.contains(label(blob.get(LONG, 0)))) {
+            row.family = (int) (blob.get(LONG, 0) % Candidate.KEYS);
+            rows.add(row);
+          }
+        };
+    for (BlockCursor cursor : range.cursors(s -> s.labels() && tracks.contains(s.track()))) {
+      for (int key : scan.getFamilies().getKeysList()) {
+        for (cursor.seek(key); cursor.family() == key; cursor.next()) {
+          if (cursor.entry().mayHoldAny(samples)) {
+            new Block(cursor.entry()).pool.forEach(addIfSought);
+          }
+        }
       }
     }
   }

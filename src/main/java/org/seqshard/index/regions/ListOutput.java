@@ -1,30 +1,52 @@
 package org.seqshard.index.regions;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.rows.Row;
 import org.seqshard.rows.RowCollector;
 import org.seqshard.rows.RowGroups;
 import org.seqshard.wire.Field;
+import org.seqshard.wire.Measure;
+import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 
 /**
- * Passes a list's rows to the collector. If they all fall in one group, as in a count per sample,
- * it sums them first, and the group is looked up once.
+ * Passes a list's rows to the collector. If they all fall in one group, it sums them first, and the
+ * group is looked up once a list; if the sample alone decides the group, once a scan.
  */
 final class ListOutput {
   private static final Set<Field> SHARED_BY_A_LIST = Set.of(Field.SAMPLE, Field.CHROM, Field.TRACK);
+  private static final int SUMS = 3;
 
   private final RowCollector collector;
   private final @Nullable RowGroups oneGroup;
+  private final long @Nullable [] bySample;
+  private final boolean onlyCounts;
   private long count;
   private long leftLength;
   private long overlapLength;
 
   ListOutput(Scan scan, RowCollector collector) {
+    List<Field> keys = scan.getOutputsList().stream().map(Output::getField).toList();
     this.collector = collector;
-    boolean shared =
-        scan.getOutputsList().stream().allMatch(o -> SHARED_BY_A_LIST.contains(o.getField()));
-    this.oneGroup = shared && collector instanceof RowGroups groups ? groups : null;
+    this.oneGroup =
+        SHARED_BY_A_LIST.containsAll(keys) && collector instanceof RowGroups groups ? groups : null;
+    this.bySample =
+        oneGroup != null && keys.stream().allMatch(Field.SAMPLE::equals)
+            ? new long[SUMS * Byte.SIZE * scan.getSamples().size()]
+            : null;
+    this.onlyCounts =
+        oneGroup != null && scan.getMeasuresList().stream().allMatch(Measure.COUNT::equals);
+  }
+
+  /** Whether {@link #addCount} may stand for a list's rows. */
+  boolean onlyCounts() {
+    return onlyCounts;
+  }
+
+  void addCount(long rows) {
+    count += rows;
   }
 
   /** Without a join, a row is its own partner. */
@@ -40,11 +62,29 @@ final class ListOutput {
   }
 
   void endList(UnpackedLists left, int leftList, UnpackedLists right, int rightList) {
-    if (oneGroup != null && count > 0) {
+    if (bySample != null) {
+      int at = SUMS * (int) left.samples[leftList];
+      bySample[at] += count;
+      bySample[at + 1] += leftLength;
+      bySample[at + 2] += overlapLength;
+    } else if (oneGroup != null && count > 0) {
       oneGroup.addSums(left.row(leftList), right.row(rightList), count, leftLength, overlapLength);
-      count = 0;
-      leftLength = 0;
-      overlapLength = 0;
+    }
+    count = 0;
+    leftLength = 0;
+    overlapLength = 0;
+  }
+
+  void finish() {
+    if (bySample == null || oneGroup == null) {
+      return;
+    }
+    var row = new Row();
+    for (int at = 0; at < bySample.length; at += SUMS) {
+      if (bySample[at] > 0) {
+        row.sample = at / SUMS;
+        oneGroup.addSums(row, row, bySample[at], bySample[at + 1], bySample[at + 2]);
+      }
     }
   }
 }

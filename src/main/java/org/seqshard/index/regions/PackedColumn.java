@@ -1,30 +1,36 @@
 package org.seqshard.index.regions;
 
+import static org.seqshard.store.FileFormat.INT;
+import static org.seqshard.store.FileFormat.LONG;
+
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
 import org.seqshard.store.BitPacking;
-import org.seqshard.store.FileOutput;
 
 /**
  * Numbers stored as in {@link BitPacking}. Columns with the same rows are written together as a
  * table:
  *
  * <pre>
- * for each column  its least value (signed varint) and its bits (varint, at most 57)
- * for each column  its values, padded to a byte
+ * a bit for each column that has a value other than zero (4 bytes)
+ * for each of those  its least value times 64, plus its bits, which are at most 57 (8 bytes)
+ * for each of those  its values, padded to a byte
  * </pre>
  */
 final class PackedColumn {
+  private static final int WIDTH_BITS = 6;
+
   private final MemorySegment file;
   private final long least;
   private final int bits;
   private final long mask;
-  private long firstBit;
+  private final long firstBit;
 
-  private PackedColumn(MemorySegment file, long least, int bits) {
+  private PackedColumn(MemorySegment file, long least, int bits, long firstBit) {
+    this.firstBit = firstBit;
     this.file = file;
     this.least = least;
     this.bits = bits;
@@ -57,34 +63,50 @@ final class PackedColumn {
     return least + mask;
   }
 
-  /** Leaves the reader at the table's end. The caller checks all of the table. */
-  static PackedColumn[] readTable(MemorySegment file, ByteReader header, int columns, int rows) {
+  /** Where a table ends, given its last column. */
+  long end(int rows) {
+    return Math.ceilDiv(firstBit + (long) rows * bits, Byte.SIZE);
+  }
+
+  /** The caller checks all of the table. */
+  static PackedColumn[] readTable(MemorySegment file, long offset, int columns, int rows) {
+    int stored = file.get(INT, offset);
+    long headerAt = offset + Integer.BYTES;
+    long valuesAt = headerAt + (long) Integer.bitCount(stored) * Long.BYTES;
     var table = new PackedColumn[columns];
     for (int i = 0; i < columns; i++) {
-      table[i] = new PackedColumn(file, header.signed(), header.smallNumber());
+      long header = 0;
+      if ((stored >>> i & 1) != 0) {
+        header = file.get(LONG, headerAt);
+        headerAt += Long.BYTES;
+      }
+      int bits = (int) (header & BitPacking.mask(WIDTH_BITS));
+      table[i] = new PackedColumn(file, header >> WIDTH_BITS, bits, valuesAt * Byte.SIZE);
+      valuesAt = table[i].end(rows);
     }
-    long bit = header.position() * Byte.SIZE;
-    for (PackedColumn column : table) {
-      column.firstBit = bit;
-      bit += ((long) rows * column.bits + 7) & ~7L;
-    }
-    var _ = header.raw(bit / Byte.SIZE - header.position());
     return table;
   }
 
-  /** Writes the columns and empties them. Returns the table's offset. */
-  static long writeTable(LongArrayList[] columns, FileOutput out) {
-    long offset = out.position();
-    var header = new ByteWriter();
-    BitPacking[] packings = Arrays.stream(columns).map(BitPacking::of).toArray(BitPacking[]::new);
-    for (BitPacking packing : packings) {
-      header.signed(packing.least()).number(packing.bits());
-    }
-    out.write(header.segment());
+  /** Makes a table of the columns, and empties them. */
+  static MemorySegment takeTable(LongArrayList[] columns) {
+    var packings = new BitPacking[columns.length];
+    long bytes = Integer.BYTES;
     for (int i = 0; i < columns.length; i++) {
-      packings[i].write(columns[i], out);
+      packings[i] = BitPacking.of(columns[i]);
+      bytes += Long.BYTES + packings[i].bytes(columns[i].size());
+    }
+    var table =
+        ByteBuffer.allocate(Math.toIntExact(bytes)).order(ByteOrder.LITTLE_ENDIAN).putInt(0);
+    for (int i = 0; i < columns.length; i++) {
+      long header = packings[i].least() << WIDTH_BITS | packings[i].bits();
+      if (header != 0) {
+        table.putInt(0, table.getInt(0) | 1 << i).putLong(header);
+      }
+    }
+    for (int i = 0; i < columns.length; i++) {
+      packings[i].write(columns[i], table::putLong, last -> table.put((byte) last));
       columns[i].elementsCount = 0;
     }
-    return offset;
+    return MemorySegment.ofBuffer(table.flip());
   }
 }

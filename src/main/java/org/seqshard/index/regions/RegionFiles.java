@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
-import org.seqshard.spill.Spill;
 import org.seqshard.store.FileStore;
 import org.seqshard.store.StoredFile;
 import org.seqshard.wire.FileKind;
@@ -25,7 +24,9 @@ public final class RegionFiles {
   public static Optional<FileRef> merge(
       List<StoredFile> files, long low, long high, Retained retained, FileStore store) {
     return write(
-        files.stream().map(file -> new FileCursor(new RegionFile(file), low, high, retained)),
+        files.stream()
+            .flatMap(file -> Section.allOf(file).stream())
+            .map(section -> new FileCursor(section, low, high, retained)),
         store);
   }
 
@@ -37,8 +38,8 @@ public final class RegionFiles {
       return Optional.empty();
     }
     try (var out = store.create(FileKind.REGIONS);
-        var directory = new Spill(store.folder())) {
-      var writer = new RegionWriter(out, directory);
+        var blockHeads = new HeadWriter(store.folder())) {
+      var writer = new RegionWriter(out, blockHeads);
       for (Head head = heads.poll(); head != null; head = heads.poll()) {
         writer.add(head.list(), head.cursor());
         advance(head.cursor(), heads);

@@ -12,6 +12,8 @@ import org.seqshard.wire.Fit;
  * <p>Other bins may hold both regions too, so a pair counts only where its later start is owned.
  */
 final class RegionJoin {
+  private static final int SHORT_LIST = 16;
+
   private final FitWindow window;
   private final long distance;
   private final boolean stranded;
@@ -27,6 +29,7 @@ final class RegionJoin {
   }
 
   void run(UnpackedLists left, UnpackedLists right) {
+    boolean counts = out.onlyCounts() && !stranded && !left.isFiltered() && !right.isFiltered();
     int from = 0;
     for (int leftList = 0; leftList < left.lists; leftList++) {
       if (!left.isRead(leftList)) {
@@ -38,12 +41,44 @@ final class RegionJoin {
       }
       for (int list = from; list < right.lists && right.samples[list] == sample; list++) {
         if (right.ordinals[list] == left.ordinals[leftList] && right.isRead(list)) {
-          sweep(left, leftList, right, list);
+          if (counts && left.size(leftList) <= SHORT_LIST && right.size(list) <= SHORT_LIST) {
+            out.addCount(count(left, leftList, right, list));
+          } else {
+            sweep(left, leftList, right, list);
+          }
           out.endList(left, leftList, right, list);
           break;
         }
       }
     }
+  }
+
+  private long count(UnpackedLists left, int leftList, UnpackedLists right, int rightList) {
+    long lastOwned = left.binLengths[leftList] - 1;
+    int first = right.firstRegionOf(rightList);
+    int end = right.firstRegionOf(rightList + 1);
+    long[] starts = right.starts;
+    long[] ends = right.ends;
+    long misses = 0;
+    long pairs = 0;
+    for (int a = left.firstRegionOf(leftList); a < left.firstRegionOf(leftList + 1); a++) {
+      long start = left.starts[a];
+      window.aim(start, left.ends[a], Strand.NONE);
+      long minStart = Math.max(window.minStart(), start < 0 ? 0 : -FitWindow.FAR);
+      long maxStart = start > lastOwned ? -FitWindow.FAR : Math.min(window.maxStart(), lastOwned);
+      long minEnd = window.minEnd();
+      long maxEnd = window.maxEnd();
+      for (int b = first; b < end; b++) {
+        misses +=
+            ((starts[b] - minStart)
+                    | (maxStart - starts[b])
+                    | (ends[b] - minEnd)
+                    | (maxEnd - ends[b]))
+                >>> 63;
+      }
+      pairs += end - first;
+    }
+    return pairs - misses;
   }
 
   private void sweep(UnpackedLists left, int leftList, UnpackedLists right, int rightList) {

@@ -126,10 +126,10 @@ public final class RegionList {
     return -1;
   }
 
-  ListHead head(BlockEntry entry) {
+  ListHead head(int family, Section section) {
     return new ListHead(
         new ListHead.Key(
-            entry.family(), entry.labels(), entry.track(), sample(), generation(), ordinal()),
+            family, section.labels(), section.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
         Beyond.of(this),
         size);

@@ -2,9 +2,7 @@ package org.seqshard.index.regions;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Candidate;
@@ -33,6 +31,7 @@ public final class RegionScan {
   private final UnpackedLists[] lefts;
   private final UnpackedLists[] rights;
   private final RowCollector rows;
+  private final Cancellation cancellation;
   private final @Nullable RegionJoin join;
   private final @Nullable Partners nearest;
   private final @Nullable RowGroups coverage;
@@ -44,6 +43,7 @@ public final class RegionScan {
     this.lefts = lookups.unpacked(scan.getLeft());
     this.rights = lookups.unpacked(scan.getJoin().getRight());
     this.rows = rows;
+    this.cancellation = cancellation;
     this.nearest = scan.getJoin().getNearest() ? lookups.partners(scan.getJoin()) : null;
     this.join =
         scan.hasJoin() && nearest == null
@@ -61,30 +61,32 @@ public final class RegionScan {
         Labels.find(scan, range, rows);
         continue;
       }
-      var worker = new RegionScan(scan, range, rows, cancellation);
-      PrimitiveIterator.OfInt families = families(scan, range).iterator();
-      while (families.hasNext()) {
-        cancellation.check();
-        worker.read(families.nextInt());
-      }
+      new RegionScan(scan, range, rows, cancellation).read(scan);
     }
     rows.finish();
   }
 
-  private static IntStream families(Scan scan, RegionIndex range) {
-    return scan.hasFamilies()
-        ? scan.getFamilies().getKeysList().stream().mapToInt(key -> key)
-        : IntStream.iterate(
-            range.nextFamily(0), key -> key < Candidate.KEYS, key -> range.nextFamily(key + 1));
+  private void read(Scan scan) {
+    for (UnpackedLists left : lefts) {
+      if (scan.hasFamilies()) {
+        scan.getFamilies().getKeysList().forEach(family -> read(family, left));
+        continue;
+      }
+      for (int family = left.track.nextFamily(0);
+          family < Candidate.KEYS;
+          family = left.track.nextFamily(family + 1)) {
+        read(family, left);
+      }
+    }
+    out.finish();
   }
 
-  private void read(int family) {
-    for (UnpackedLists left : lefts) {
-      for (int number = 0; number < left.track.enter(family); number++) {
-        Block block = left.track.block(number, 0, Integer.MAX_VALUE);
-        if (block != null && (join == null || hasPartners(family, block))) {
-          read(family, left, block);
-        }
+  private void read(int family, UnpackedLists left) {
+    cancellation.check();
+    for (int number = 0; number < left.track.enter(family); number++) {
+      Block block = left.track.block(number, 0, Integer.MAX_VALUE);
+      if (block != null && (join == null || hasPartners(family, block))) {
+        read(family, left, block);
       }
     }
   }

@@ -6,12 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.rows.FieldBytes;
 import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.Spill;
 import org.seqshard.store.FileOutput;
 
 /**
@@ -24,15 +23,17 @@ import org.seqshard.store.FileOutput;
  *   pool       a zero byte for null, then chroms, names, types, scores and attributes as blobs
  *   details    table, a row a region: pool offsets of name, type, score and attributes
  *   beyond     table, a row a list: the numbers of Beyond, and the pool offsets of its names
- *   head       all that a track test or a join reads, so that one check covers it:
- *     header   varints: lists, regions, then how far back each of the three parts above starts
- *     regions  table, a row a region: start less the bin's start, length, strand
- *     lists    table, a row a list: sample, generation, ordinal, regions up to its end,
+ * for each block, section by section (see Section): its head, all that a track test or join reads
+ *   header     offsets of pool and details (8 each); sizes of details and beyond, numbers of lists
+ *              and of regions (4 each)
+ *   regions    table, a row a region: start less the bin's start, length, strand
+ *   lists      table, a row a list: sample, generation, ordinal, regions up to its end,
  *              chrom's pool offset, bin's start, bin's length, halo
- * directory    for each block: family, track, first and last sample, head's size (4 each),
- *              head's offset (8); a track is twice its number, plus one for a block of Labels
- * tracks       their number, then their names
- * trailer      offsets of the directory and of the tracks (8 each)
+ * for each block, in the same order: its entry in the directory
+ *              family, first and last sample, head's size (4 each), head's offset (8)
+ * for each section
+ *              track, 1 for labels or else 0, offset of its first entry, number of entries
+ * trailer      offset of the sections (8)
  * </pre>
  *
  * Tables are those of {@link PackedColumn}; varints and blobs those of {@link ByteWriter}.
@@ -48,8 +49,7 @@ final class RegionWriter {
   private static final int SHARED_POOL_BYTES = 1 << 20;
 
   private final FileOutput out;
-  private final Spill directory;
-  private final Map<String, Integer> tracks = new LinkedHashMap<>();
+  private final HeadWriter heads;
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
   private final LongArrayList[] beyond = columns(Beyond.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
@@ -59,9 +59,9 @@ final class RegionWriter {
   private ListHead.@Nullable Key blockKey;
   private long poolAt;
 
-  RegionWriter(FileOutput out, Spill directory) {
+  RegionWriter(FileOutput out, HeadWriter heads) {
     this.out = out;
-    this.directory = directory;
+    this.heads = heads;
   }
 
   private static LongArrayList[] columns(int count) {
@@ -135,36 +135,22 @@ final class RegionWriter {
       return;
     }
     int lastSample = (int) lists[0].get(lists[0].size() - 1);
-    bytes.clear().number(lists[0].size()).number(regions[0].size());
-    long[] parts = {
-      poolAt, PackedColumn.writeTable(details, out), PackedColumn.writeTable(beyond, out)
-    };
-    long headAt = out.position();
-    for (long part : parts) {
-      bytes.number(headAt - part);
+    var header = ByteBuffer.allocate(Block.HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    header.putLong(poolAt).putLong(out.position());
+    for (LongArrayList[] columns : List.of(details, beyond)) {
+      MemorySegment table = PackedColumn.takeTable(columns);
+      header.putInt((int) table.byteSize());
+      out.write(table);
     }
-    out.write(bytes.segment());
-    PackedColumn.writeTable(regions, out);
-    PackedColumn.writeTable(lists, out);
-    int track =
-        2 * tracks.computeIfAbsent(blockKey.track(), _ -> tracks.size())
-            + (blockKey.labels() ? 1 : 0);
-    var entry = ByteBuffer.allocate(RegionFile.ENTRY_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    entry.putInt(blockKey.family()).putInt(track).putInt(blockKey.sample()).putInt(lastSample);
-    entry.putInt(Math.toIntExact(out.position() - headAt)).putLong(headAt);
-    directory.write(MemorySegment.ofArray(entry.array()));
+    header.putInt(lists[0].size()).putInt(regions[0].size());
+    bytes.clear().raw(MemorySegment.ofArray(header.array()));
+    bytes.raw(PackedColumn.takeTable(regions)).raw(PackedColumn.takeTable(lists));
+    heads.add(blockKey, lastSample, bytes.segment());
     pooled = new HashMap<>();
   }
 
   void finish() {
     endBlock();
-    long directoryAt = out.position();
-    out.write(directory.read());
-    long tracksAt = out.position();
-    bytes.clear().number(tracks.size());
-    tracks.keySet().forEach(bytes::text);
-    out.write(bytes.segment());
-    out.writeLong(directoryAt);
-    out.writeLong(tracksAt);
+    heads.writeTo(out);
   }
 }

@@ -2,17 +2,19 @@ package org.seqshard.index.regions;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
 import org.seqshard.rows.Row;
 import org.seqshard.wire.TrackChoice;
 
 /** The lists of one track that a scan reads: its samples', at its version. For one thread. */
 final class TrackLists {
-  private final RegionIndex index;
+  private final List<BlockCursor> cursors;
   private final TrackChoice choice;
   private final BitSet samples;
   private final Predicate<Block> isUseless;
@@ -23,7 +25,7 @@ final class TrackLists {
   private BitSet holders = new BitSet();
 
   private int family = -1;
-  private List<BlockEntry> entries = List.of();
+  private final List<BlockEntry> entries = new ArrayList<>();
 
   /** By entry; null until it is opened, and if it is useless. */
   private @Nullable Block[] blocks = {};
@@ -35,7 +37,8 @@ final class TrackLists {
   private boolean found;
 
   TrackLists(RegionIndex index, TrackChoice choice, BitSet samples, Predicate<Block> isUseless) {
-    this.index = index;
+    this.cursors =
+        index.cursors(section -> !section.labels() && section.track().equals(choice.getTrack()));
     this.choice = choice;
     this.samples = samples;
     this.isUseless = isUseless;
@@ -54,15 +57,29 @@ final class TrackLists {
     return list;
   }
 
+  /** The lowest family from this one on that has a block, or {@link Candidate#KEYS}. */
+  int nextFamily(int from) {
+    int next = Candidate.KEYS;
+    for (BlockCursor cursor : cursors) {
+      cursor.seek(from);
+      next = Math.min(next, cursor.family());
+    }
+    return next;
+  }
+
   /** Moves to the family, and says how many of its blocks may hold one of the samples. */
   int enter(int family) {
     if (family != this.family) {
       this.family = family;
-      entries =
-          index.entries(
-              family,
-              entry ->
-                  !entry.labels() && entry.track().equals(name()) && entry.mayHoldAny(samples));
+      entries.clear();
+      for (BlockCursor cursor : cursors) {
+        for (cursor.seek(family); cursor.family() == family; cursor.next()) {
+          BlockEntry entry = cursor.entry();
+          if (entry.mayHoldAny(samples)) {
+            entries.add(entry);
+          }
+        }
+      }
       blocks = new Block[entries.size()];
       opened.clear();
       sample = -1;

@@ -68,6 +68,14 @@ final class UnpackedLists {
     return list == 0 ? 0 : (int) regionsUpTo[list - 1] - firstRegion;
   }
 
+  int size(int list) {
+    return firstRegionOf(list + 1) - firstRegionOf(list);
+  }
+
+  boolean isFiltered() {
+    return filter != null;
+  }
+
   /** Whether the list has regions, and is of a sample and a generation that the scan reads. */
   boolean isRead(int list) {
     return firstRegionOf(list) < firstRegionOf(list + 1)
