@@ -3,6 +3,7 @@ package org.seqshard.loci;
 import org.seqshard.plan.Dataset;
 import org.seqshard.plan.Engine;
 import org.seqshard.rows.Conjuncts;
+import org.seqshard.rows.FitWindow;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.MatchSource;
@@ -23,7 +24,7 @@ record ExchangePlan(Side kept, Side streamed, Fit fit, boolean keepsRight) {
     Fit fit = scan.getJoin().getFit();
     return rowsPerSample(right.source(), dataset) <= rowsPerSample(left.source(), dataset)
         ? new ExchangePlan(right, left, fit, true)
-        : new ExchangePlan(left, right, Joins.mirrored(fit), false);
+        : new ExchangePlan(left, right, FitWindow.mirrored(fit), false);
   }
 
   private static double rowsPerSample(Source source, Dataset dataset) {

@@ -41,17 +41,11 @@ final class Joins {
 
   private static Scan mirrored(Scan scan) {
     Scan.Builder mirror = scan.toBuilder().setLeft(scan.getJoin().getRight());
-    mirror.getJoinBuilder().setRight(scan.getLeft()).setFit(mirrored(scan.getJoin().getFit()));
+    mirror
+        .getJoinBuilder()
+        .setRight(scan.getLeft())
+        .setFit(FitWindow.mirrored(scan.getJoin().getFit()));
     mirror.getOutputsBuilderList().forEach(output -> output.setRight(!output.getRight()));
     return mirror.build();
-  }
-
-  /** The fit of (b, a). */
-  static Fit mirrored(Fit fit) {
-    return switch (fit.getRelation()) {
-      case INSIDE -> fit.toBuilder().setRelation(Fit.Relation.CONTAINS).build();
-      case CONTAINS -> fit.toBuilder().setRelation(Fit.Relation.INSIDE).build();
-      default -> fit;
-    };
   }
 }

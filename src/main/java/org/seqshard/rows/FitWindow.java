@@ -46,6 +46,15 @@ public final class FitWindow {
     return relation == Fit.Relation.NEAR ? Math.clamp(distance, 0, FAR) : 0;
   }
 
+  /** The fit of (b, a). */
+  public static Fit mirrored(Fit fit) {
+    return switch (fit.getRelation()) {
+      case INSIDE -> fit.toBuilder().setRelation(Fit.Relation.CONTAINS).build();
+      case CONTAINS -> fit.toBuilder().setRelation(Fit.Relation.INSIDE).build();
+      default -> fit;
+    };
+  }
+
   /** The gap between two loci, which is 0 if they touch or overlap. */
   public static long gap(long startA, long endA, long startB, long endB) {
     return Math.max(0, Math.max(startA - endB, startB - endA));

@@ -43,13 +43,30 @@ final class PackedColumn {
 
   /** Puts some rows' values at the front of the array, or of a new one if that is too short. */
   long[] unpack(int firstRow, int rows, long[] reusable) {
-    long[] values = reusable.length < rows ? new long[rows + rows / 4] : reusable;
+    long[] values = reusable.length < rows + 4 ? new long[rows + rows / 4 + 4] : reusable;
     if (bits == 0) {
       Arrays.fill(values, 0, rows, least);
       return values;
     }
-    for (int i = 0; i < rows; i++) {
-      values[i] = get(firstRow + i);
+    long bit = firstBit + (long) firstRow * bits;
+    if (bits <= 14) {
+      for (int i = 0; i < rows; i += 4, bit += 4 * bits) {
+        long word = BitPacking.read(file, bit, -1);
+        values[i] = least + (word & mask);
+        values[i + 1] = least + (word >>> bits & mask);
+        values[i + 2] = least + (word >>> 2 * bits & mask);
+        values[i + 3] = least + (word >>> 3 * bits & mask);
+      }
+    } else if (bits <= 28) {
+      for (int i = 0; i < rows; i += 2, bit += 2 * bits) {
+        long word = BitPacking.read(file, bit, -1);
+        values[i] = least + (word & mask);
+        values[i + 1] = least + (word >>> bits & mask);
+      }
+    } else {
+      for (int i = 0; i < rows; i++) {
+        values[i] = get(firstRow + i);
+      }
     }
     return values;
   }

@@ -15,6 +15,7 @@ final class RegionJoin {
   private static final int SHORT_LIST = 16;
 
   private final FitWindow window;
+  private final FitWindow mirrored;
   private final long distance;
   private final boolean stranded;
   private final ListOutput out;
@@ -22,6 +23,7 @@ final class RegionJoin {
 
   RegionJoin(Fit fit, ListOutput out, Cancellation cancellation) {
     this.window = new FitWindow(fit);
+    this.mirrored = new FitWindow(FitWindow.mirrored(fit));
     this.distance = FitWindow.distance(fit);
     this.stranded = fit.getStrands() != Fit.Strands.ANY;
     this.out = out;
@@ -30,6 +32,7 @@ final class RegionJoin {
 
   void run(UnpackedLists left, UnpackedLists right) {
     boolean counts = out.onlyCounts() && !stranded && !left.isFiltered() && !right.isFiltered();
+    boolean swap = right.firstRegionOf(right.lists) < left.firstRegionOf(left.lists);
     int from = 0;
     for (int leftList = 0; leftList < left.lists; leftList++) {
       if (!left.isRead(leftList)) {
@@ -42,7 +45,10 @@ final class RegionJoin {
       for (int list = from; list < right.lists && right.samples[list] == sample; list++) {
         if (right.ordinals[list] == left.ordinals[leftList] && right.isRead(list)) {
           if (counts && left.size(leftList) <= SHORT_LIST && right.size(list) <= SHORT_LIST) {
-            out.addCount(count(left, leftList, right, list));
+            out.addCount(
+                swap
+                    ? count(mirrored, right, list, left, leftList)
+                    : count(window, left, leftList, right, list));
           } else {
             sweep(left, leftList, right, list);
           }
@@ -53,7 +59,8 @@ final class RegionJoin {
     }
   }
 
-  private long count(UnpackedLists left, int leftList, UnpackedLists right, int rightList) {
+  private static long count(
+      FitWindow window, UnpackedLists left, int leftList, UnpackedLists right, int rightList) {
     long lastOwned = left.binLengths[leftList] - 1;
     int first = right.firstRegionOf(rightList);
     int end = right.firstRegionOf(rightList + 1);

@@ -24,8 +24,12 @@ final class UnpackedLists {
 
   private final @Nullable RowFilter filter;
   private final RegionRow row;
-  private long[] generations = {};
-  private long[] regionsUpTo = {};
+  private long[] scratch = {};
+
+  /** For each list, and one more: a list's regions end where the next list's begin. */
+  private int[] firstRegions = {};
+
+  private boolean[] read = {};
   private byte[] verdicts = {};
   private Block block;
   private int firstList;
@@ -46,12 +50,24 @@ final class UnpackedLists {
     firstList = block.firstListFrom(firstSample);
     lists = block.firstListFrom(lastSample + 1) - firstList;
     samples = block.sample.unpack(firstList, lists, samples);
-    generations = block.generation.unpack(firstList, lists, generations);
     ordinals = block.ordinal.unpack(firstList, lists, ordinals);
     binLengths = block.binLength.unpack(firstList, lists, binLengths);
-    regionsUpTo = block.regionsUpTo.unpack(firstList, lists, regionsUpTo);
     firstRegion = block.firstRegion(firstList);
-    int regions = firstRegionOf(lists);
+    if (read.length < lists) {
+      read = new boolean[samples.length];
+    }
+    if (firstRegions.length <= lists) {
+      firstRegions = new int[samples.length + 1];
+    }
+    scratch = block.regionsUpTo.unpack(firstList, lists, scratch);
+    for (int list = 0; list < lists; list++) {
+      firstRegions[list + 1] = (int) scratch[list] - firstRegion;
+    }
+    scratch = block.generation.unpack(firstList, lists, scratch);
+    for (int list = 0; list < lists; list++) {
+      read[list] = track.shows((int) samples[list], (int) scratch[list]);
+    }
+    int regions = firstRegions[lists];
     starts = block.startInBin.unpack(firstRegion, regions, starts);
     ends = block.length.unpack(firstRegion, regions, ends);
     for (int region = 0; region < regions; region++) {
@@ -63,9 +79,8 @@ final class UnpackedLists {
     }
   }
 
-  /** A list's regions end where the next list's begin. */
   int firstRegionOf(int list) {
-    return list == 0 ? 0 : (int) regionsUpTo[list - 1] - firstRegion;
+    return firstRegions[list];
   }
 
   int size(int list) {
@@ -76,10 +91,9 @@ final class UnpackedLists {
     return filter != null;
   }
 
-  /** Whether the list has regions, and is of a sample and a generation that the scan reads. */
+  /** Whether the list is of a sample and a generation that the scan reads. */
   boolean isRead(int list) {
-    return firstRegionOf(list) < firstRegionOf(list + 1)
-        && track.shows((int) samples[list], (int) generations[list]);
+    return read[list];
   }
 
   boolean passes(int list, int region) {
