@@ -21,6 +21,7 @@ final class Block {
   static final int REGION_COLUMNS = 3;
 
   final int lists;
+  final int regions;
   final int firstSample;
   final int lastSample;
 
@@ -40,7 +41,6 @@ final class Block {
   final Pool pool;
 
   private final StoredFile file;
-  private final int regions;
   private final long detailsAt;
   private final long beyondAt;
   private final long endAt;

@@ -40,13 +40,24 @@ final class ListOutput {
         oneGroup != null && scan.getMeasuresList().stream().allMatch(Measure.COUNT::equals);
   }
 
-  /** Whether {@link #addCount} may stand for a list's rows. */
+  /** Whether {@link #addCounts} may stand for a list's rows. */
   boolean onlyCounts() {
     return onlyCounts;
   }
 
-  void addCount(long rows) {
-    count += rows;
+  /** Adds how many pairs each left list makes with its partner, if it has one. */
+  void addCounts(UnpackedLists left, UnpackedLists right, int[] partners, long[] counts) {
+    for (int list = 0; list < left.lists; list++) {
+      if (partners[list] < 0) {
+        continue;
+      }
+      if (bySample != null) {
+        bySample[SUMS * (int) left.samples[list]] += counts[list];
+      } else {
+        count = counts[list];
+        endList(left, list, right, partners[list]);
+      }
+    }
   }
 
   /** Without a join, a row is its own partner. */

@@ -23,6 +23,9 @@ import org.seqshard.store.BitPacking;
 final class PackedColumn {
   private static final int WIDTH_BITS = 6;
 
+  /** A read of eight bytes may begin at the last bit of the first. */
+  private static final int BITS_A_READ = Long.SIZE - (Byte.SIZE - 1);
+
   private final MemorySegment file;
   private final long least;
   private final int bits;
@@ -41,24 +44,25 @@ final class PackedColumn {
     return least + BitPacking.read(file, firstBit + (long) row * bits, mask);
   }
 
-  /** Puts some rows' values at the front of the array, or of a new one if that is too short. */
+  /**
+   * Puts some rows' values at the front of the array, or of a new one if that is too short. Up to
+   * three cells after them are spoiled.
+   */
   long[] unpack(int firstRow, int rows, long[] reusable) {
-    long[] values = reusable.length < rows + 4 ? new long[rows + rows / 4 + 4] : reusable;
+    long[] values = reusable.length < rows + 3 ? new long[rows + rows / 4 + 3] : reusable;
+    long bit = firstBit + (long) firstRow * bits;
     if (bits == 0) {
       Arrays.fill(values, 0, rows, least);
-      return values;
-    }
-    long bit = firstBit + (long) firstRow * bits;
-    if (bits <= 14) {
-      for (int i = 0; i < rows; i += 4, bit += 4 * bits) {
+    } else if (4 * bits <= BITS_A_READ) {
+      for (int i = 0; i < rows; i += 4, bit += 4L * bits) {
         long word = BitPacking.read(file, bit, -1);
         values[i] = least + (word & mask);
         values[i + 1] = least + (word >>> bits & mask);
-        values[i + 2] = least + (word >>> 2 * bits & mask);
-        values[i + 3] = least + (word >>> 3 * bits & mask);
+        values[i + 2] = least + (word >>> (2 * bits) & mask);
+        values[i + 3] = least + (word >>> (3 * bits) & mask);
       }
-    } else if (bits <= 28) {
-      for (int i = 0; i < rows; i += 2, bit += 2 * bits) {
+    } else if (2 * bits <= BITS_A_READ) {
+      for (int i = 0; i < rows; i += 2, bit += 2L * bits) {
         long word = BitPacking.read(file, bit, -1);
         values[i] = least + (word & mask);
         values[i + 1] = least + (word >>> bits & mask);

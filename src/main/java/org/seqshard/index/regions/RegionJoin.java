@@ -6,86 +6,63 @@ import org.seqshard.rows.FitWindow;
 import org.seqshard.wire.Fit;
 
 /**
- * Joins the two lists of each bin by a forward scan: whichever region starts first is tried with
- * those of the other list that start within its reach, so no pair beyond the distance is looked at.
+ * Joins the two lists of each bin. Unless {@link PairCounter} can do it, that is a forward scan:
+ * whichever region starts first is tried with those of the other list that start within its reach,
+ * so no pair beyond the distance is looked at.
  *
  * <p>Other bins may hold both regions too, so a pair counts only where its later start is owned.
  */
 final class RegionJoin {
-  private static final int SHORT_LIST = 16;
-
   private final FitWindow window;
-  private final FitWindow mirrored;
   private final long distance;
   private final boolean stranded;
+  private final PairCounter counter;
   private final ListOutput out;
   private final Cancellation cancellation;
+  private int[] partners = {};
 
   RegionJoin(Fit fit, ListOutput out, Cancellation cancellation) {
     this.window = new FitWindow(fit);
-    this.mirrored = new FitWindow(FitWindow.mirrored(fit));
     this.distance = FitWindow.distance(fit);
     this.stranded = fit.getStrands() != Fit.Strands.ANY;
+    this.counter = new PairCounter(fit);
     this.out = out;
     this.cancellation = cancellation;
   }
 
   void run(UnpackedLists left, UnpackedLists right) {
-    boolean counts = out.onlyCounts() && !stranded && !left.isFiltered() && !right.isFiltered();
-    boolean swap = right.firstRegionOf(right.lists) < left.firstRegionOf(left.lists);
-    int from = 0;
-    for (int leftList = 0; leftList < left.lists; leftList++) {
-      if (!left.isRead(leftList)) {
-        continue;
-      }
-      long sample = left.samples[leftList];
-      while (from < right.lists && right.samples[from] < sample) {
-        from++;
-      }
-      for (int list = from; list < right.lists && right.samples[list] == sample; list++) {
-        if (right.ordinals[list] == left.ordinals[leftList] && right.isRead(list)) {
-          if (counts && left.size(leftList) <= SHORT_LIST && right.size(list) <= SHORT_LIST) {
-            out.addCount(
-                swap
-                    ? count(mirrored, right, list, left, leftList)
-                    : count(window, left, leftList, right, list));
-          } else {
-            sweep(left, leftList, right, list);
-          }
-          out.endList(left, leftList, right, list);
-          break;
-        }
+    findPartners(left, right);
+    if (out.onlyCounts() && !stranded && PairCounter.takes(left) && PairCounter.takes(right)) {
+      out.addCounts(left, right, partners, counter.count(left, right, partners));
+      return;
+    }
+    for (int list = 0; list < left.lists; list++) {
+      if (partners[list] >= 0) {
+        sweep(left, list, right, partners[list]);
+        out.endList(left, list, right, partners[list]);
       }
     }
   }
 
-  private static long count(
-      FitWindow window, UnpackedLists left, int leftList, UnpackedLists right, int rightList) {
-    long lastOwned = left.binLengths[leftList] - 1;
-    int first = right.firstRegionOf(rightList);
-    int end = right.firstRegionOf(rightList + 1);
-    long[] starts = right.starts;
-    long[] ends = right.ends;
-    long misses = 0;
-    long pairs = 0;
-    for (int a = left.firstRegionOf(leftList); a < left.firstRegionOf(leftList + 1); a++) {
-      long start = left.starts[a];
-      window.aim(start, left.ends[a], Strand.NONE);
-      long minStart = Math.max(window.minStart(), start < 0 ? 0 : -FitWindow.FAR);
-      long maxStart = start > lastOwned ? -FitWindow.FAR : Math.min(window.maxStart(), lastOwned);
-      long minEnd = window.minEnd();
-      long maxEnd = window.maxEnd();
-      for (int b = first; b < end; b++) {
-        misses +=
-            ((starts[b] - minStart)
-                    | (maxStart - starts[b])
-                    | (ends[b] - minEnd)
-                    | (maxEnd - ends[b]))
-                >>> 63;
-      }
-      pairs += end - first;
+  /** For each left list that is read, finds the right list of the same bin, or else puts -1. */
+  private void findPartners(UnpackedLists left, UnpackedLists right) {
+    if (partners.length < left.lists) {
+      partners = new int[left.samples.length];
     }
-    return pairs - misses;
+    if (left.readsAllOfTheSameBinsAs(right)) {
+      for (int list = 0; list < left.lists; list++) {
+        partners[list] = list;
+      }
+      return;
+    }
+    int from = 0;
+    for (int list = 0; list < left.lists; list++) {
+      while (from < right.lists && right.samples[from] < left.samples[list]) {
+        from++;
+      }
+      partners[list] =
+          left.isRead(list) ? right.find(from, left.samples[list], left.ordinals[list]) : -1;
+    }
   }
 
   private void sweep(UnpackedLists left, int leftList, UnpackedLists right, int rightList) {

@@ -85,7 +85,7 @@ public final class RegionScan {
     cancellation.check();
     for (int number = 0; number < left.track.enter(family); number++) {
       Block block = left.track.block(number, 0, Integer.MAX_VALUE);
-      if (block != null && (join == null || hasPartners(family, block))) {
+      if (block != null && block.regions > 0 && (join == null || hasPartners(family, block))) {
         read(family, left, block);
       }
     }
@@ -108,7 +108,8 @@ public final class RegionScan {
   private boolean hasPartners(int family, Block left) {
     for (UnpackedLists right : rights) {
       for (int number = 0; number < right.track.enter(family); number++) {
-        if (right.track.block(number, left.firstSample, left.lastSample) != null) {
+        Block block = right.track.block(number, left.firstSample, left.lastSample);
+        if (block != null && block.regions > 0) {
           return true;
         }
       }

@@ -151,6 +151,10 @@ final class TrackLists {
     return holders.get(owner);
   }
 
+  boolean showsAll(int firstSample, int lastSample, int stored) {
+    return shows(firstSample, stored) && holders.nextClearBit(firstSample) > lastSample;
+  }
+
   private BitSet holdersOf(int stored) {
     BitSet known = holdersByGeneration.get(stored);
     if (known == null) {

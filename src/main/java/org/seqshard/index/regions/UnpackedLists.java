@@ -24,12 +24,13 @@ final class UnpackedLists {
 
   private final @Nullable RowFilter filter;
   private final RegionRow row;
-  private long[] scratch = {};
+  private long[] regionsUpTo = {};
 
   /** For each list, and one more: a list's regions end where the next list's begin. */
   private int[] firstRegions = {};
 
-  private boolean[] read = {};
+  private int longestList;
+  private boolean readsAll;
   private byte[] verdicts = {};
   private Block block;
   private int firstList;
@@ -53,20 +54,19 @@ final class UnpackedLists {
     ordinals = block.ordinal.unpack(firstList, lists, ordinals);
     binLengths = block.binLength.unpack(firstList, lists, binLengths);
     firstRegion = block.firstRegion(firstList);
-    if (read.length < lists) {
-      read = new boolean[samples.length];
-    }
     if (firstRegions.length <= lists) {
       firstRegions = new int[samples.length + 1];
     }
-    scratch = block.regionsUpTo.unpack(firstList, lists, scratch);
-    for (int list = 0; list < lists; list++) {
-      firstRegions[list + 1] = (int) scratch[list] - firstRegion;
+    regionsUpTo = block.regionsUpTo.unpack(firstList, lists, regionsUpTo);
+    int longest = 0;
+    for (int list = 0, first = 0; list < lists; list++) {
+      int end = (int) regionsUpTo[list] - firstRegion;
+      longest = Math.max(longest, end - first);
+      firstRegions[list + 1] = end;
+      first = end;
     }
-    scratch = block.generation.unpack(firstList, lists, scratch);
-    for (int list = 0; list < lists; list++) {
-      read[list] = track.shows((int) samples[list], (int) scratch[list]);
-    }
+    longestList = longest;
+    readsAll = showsAll(firstSample, lastSample);
     int regions = firstRegions[lists];
     starts = block.startInBin.unpack(firstRegion, regions, starts);
     ends = block.length.unpack(firstRegion, regions, ends);
@@ -79,12 +79,28 @@ final class UnpackedLists {
     }
   }
 
+  private boolean showsAll(int firstSample, int lastSample) {
+    if (block.generation.least() == block.generation.ceiling()) {
+      return track.showsAll(firstSample, lastSample, (int) block.generation.least());
+    }
+    for (int list = 0; list < lists; list++) {
+      if (!shows(list)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean shows(int list) {
+    return track.shows((int) samples[list], (int) block.generation.get(firstList + list));
+  }
+
   int firstRegionOf(int list) {
     return firstRegions[list];
   }
 
-  int size(int list) {
-    return firstRegionOf(list + 1) - firstRegionOf(list);
+  int longestList() {
+    return longestList;
   }
 
   boolean isFiltered() {
@@ -93,7 +109,24 @@ final class UnpackedLists {
 
   /** Whether the list is of a sample and a generation that the scan reads. */
   boolean isRead(int list) {
-    return read[list];
+    return readsAll || shows(list);
+  }
+
+  boolean readsAllOfTheSameBinsAs(UnpackedLists other) {
+    return readsAll
+        && other.readsAll
+        && Arrays.equals(samples, 0, lists, other.samples, 0, other.lists)
+        && Arrays.equals(ordinals, 0, lists, other.ordinals, 0, other.lists);
+  }
+
+  /** The list that is read of a bin, or -1. Any lists of its sample begin at the one given. */
+  int find(int from, long sample, long ordinal) {
+    for (int list = from; list < lists && samples[list] == sample; list++) {
+      if (ordinals[list] == ordinal && isRead(list)) {
+        return list;
+      }
+    }
+    return -1;
   }
 
   boolean passes(int list, int region) {
