@@ -8,13 +8,35 @@ public record Probe(int length, int maxMismatches, long notA, long notC, long no
 
   /** From the sets of bases that {@link Iupac#sets} gives. */
   public static Probe of(byte[] sets, int from, int length, int maxMismatches) {
-    long[] not = new long[4];
-    for (int i = 0; i < length; i++) {
-      for (int base = 0; base < 4; base++) {
-        not[base] |= (long) (~sets[from + i] >>> base & 1) << (62 - 2 * i);
-      }
+    long a = 0;
+    long c = 0;
+    long g = 0;
+    long t = 0;
+    for (int i = from; i < from + length; i++) {
+      int not = ~sets[i];
+      a = a << 2 | (not & 1);
+      c = c << 2 | (not >>> 1 & 1);
+      g = g << 2 | (not >>> 2 & 1);
+      t = t << 2 | (not >>> 3 & 1);
     }
-    return new Probe(length, maxMismatches, not[0], not[1], not[2], not[3]);
+    int unused = Long.SIZE - 2 * length;
+    return new Probe(length, maxMismatches, a << unused, c << unused, g << unused, t << unused);
+  }
+
+  /** For each place, in two bits, how many bases are a mismatch there. */
+  public long excluded() {
+    return notA + notC + notG + notT;
+  }
+
+  /** The low bit of each place that only one base matches. */
+  public long plainPlaces() {
+    long excluded = excluded();
+    return excluded & excluded >>> 1 & Bases.LOW_BITS;
+  }
+
+  /** A window with the lowest base that matches at each place. */
+  public long lowestBases() {
+    return (notA & notC) << 1 | (notA & (~notC | notG));
   }
 
   /** The low bit of each place where a window that starts with the match differs. */

@@ -1,138 +1,124 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.index.suffix.Entry.mask;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 
-import java.lang.foreign.MemorySegment;
 import java.util.function.LongConsumer;
 import org.seqshard.common.Cancellation;
-import org.seqshard.index.dna.Candidate;
 
 /**
- * Finds the candidates in stretches of a run's buckets. Nearly every cache line that this reads is
- * a miss, so it works in batches, stage by stage, with loops whose loads and branches do not wait
- * for one another.
+ * Finds the entries in stretches of a run's buckets that pass a seed's first sieve. Nearly every
+ * cache line that this reads is a miss, so it works in batches, stage by stage, and first touches a
+ * stage's lines in a loop whose loads do not wait for one another.
  */
 final class BucketReads {
-  private static final int MAX_BATCH_READS = 64;
+  private static final int MAX_BATCH_READS = 128;
   private static final int USUAL_READS_A_LOOKUP = 8;
-  private static final int USUAL_LINES_A_READ = 4;
-  private static final int LINE_WORDS = 8;
+  private static final int USUAL_LINES_A_READ = 2;
+  private static final int READS_FOR_A_PASS = 2;
 
   private final Run run;
   private final Cancellation cancellation;
-  private final LongConsumer sink;
-  private final long basePlaces;
+  private final Lines sieves;
+  private final Passes passes;
 
   private final SeedMatcher[] matchers;
-  private final int[] mismatchesLeft;
-  private final int[] bucket;
+  private final int[] mismatches;
+  private final int[] firstBucket;
   private final int[] endBucket;
-  private final long[] firstRow;
-  private final long[] endRow;
+  private final int[] firstRow;
+  private final int[] endRow;
   private int reads;
 
   private final int[] lineRead;
-  private final long[] lineRow;
+  private final int[] lineNumber;
   private final long[] lineAt;
-  private final long[] lineFirstWord;
 
   BucketReads(Run run, int lookups, Cancellation cancellation, LongConsumer sink) {
     this.run = run;
+    this.sieves = run.lines();
     this.cancellation = cancellation;
-    this.sink = sink;
-    this.basePlaces = ~(mask(run.layout().spareBits()) << run.layout().tailBits());
     int batchReads = Math.min(MAX_BATCH_READS, USUAL_READS_A_LOOKUP * lookups);
     int batchLines = USUAL_LINES_A_READ * batchReads;
+    this.passes = new Passes(run, batchReads / READS_FOR_A_PASS, sink);
     this.matchers = new SeedMatcher[batchReads];
-    this.mismatchesLeft = new int[batchReads];
-    this.bucket = new int[batchReads];
+    this.mismatches = new int[batchReads];
+    this.firstBucket = new int[batchReads];
     this.endBucket = new int[batchReads];
-    this.firstRow = new long[batchReads];
-    this.endRow = new long[batchReads];
+    this.firstRow = new int[batchReads];
+    this.endRow = new int[batchReads];
     this.lineRead = new int[batchLines];
-    this.lineRow = new long[batchLines];
+    this.lineNumber = new int[batchLines];
     this.lineAt = new long[batchLines];
-    this.lineFirstWord = new long[batchLines];
   }
 
-  /** Queues some buckets whose entries may have this many more mismatches. */
-  void add(SeedMatcher matcher, int first, int end, int mismatches) {
+  /** Queues some buckets, whose keys all have at least so many mismatches. */
+  void add(SeedMatcher matcher, int first, int end, int known) {
     matchers[reads] = matcher;
-    bucket[reads] = first;
+    firstBucket[reads] = first;
     endBucket[reads] = end;
-    mismatchesLeft[reads] = mismatches;
+    mismatches[reads] = known;
     if (++reads == matchers.length) {
       flush();
     }
   }
 
-  void flush() {
-    for (int read = 0; read < reads; read++) {
-      firstRow[read] = run.firstRow(bucket[read]);
-      endRow[read] = run.firstRow(endBucket[read]);
-    }
+  void finish() {
+    flush();
+    passes.flush();
+  }
+
+  private void flush() {
+    findRows();
     int lines = 0;
     for (int read = 0; read < reads; read++) {
-      for (long row = firstRow[read] & -LINE_WORDS; row < endRow[read]; row += LINE_WORDS) {
+      boolean left = matchers[read].first.left;
+      for (int line = firstRow[read] / LINE_ENTRIES; line * LINE_ENTRIES < endRow[read]; line++) {
         lineRead[lines] = read;
-        lineRow[lines] = row;
-        lineAt[lines] = run.wordAt(row);
+        lineNumber[lines] = line;
+        lineAt[lines] = run.sievesAt(line, left);
         if (++lines == lineAt.length) {
-          filter(lines);
+          sift(lines);
           lines = 0;
         }
       }
     }
-    filter(lines);
+    sift(lines);
     reads = 0;
   }
 
-  /** Compares whole lines of words with the plain letters of their probes. */
-  private void filter(int lines) {
+  private void findRows() {
+    for (int read = 0; read < reads; read++) {
+      lineAt[2 * read] = run.bucketAt(firstBucket[read]);
+      lineAt[2 * read + 1] = run.bucketAt(endBucket[read]);
+    }
+    run.touch(lineAt, 2 * reads);
+    for (int read = 0; read < reads; read++) {
+      firstRow[read] = run.firstRow(firstBucket[read]);
+      endRow[read] = run.firstRow(endBucket[read]);
+    }
+  }
+
+  private void sift(int lines) {
     cancellation.check();
-    MemorySegment body = run.body();
-    for (int line = 0; line < lines; line++) {
-      lineFirstWord[line] = body.get(LONG, lineAt[line]);
-    }
-    for (int line = 0; line < lines; line++) {
-      int read = lineRead[line];
-      long wanted = matchers[read].word;
-      long places = matchers[read].plainPlaces & basePlaces;
-      int tooMany = mismatchesLeft[read] + 1;
-      // A slice of a constant size takes one bounds check instead of seven.
-      MemorySegment words = body.asSlice(lineAt[line], LINE_WORDS * Long.BYTES);
-      int passing = fewer(lineFirstWord[line] ^ wanted, places, tooMany);
-      for (int i = 1; i < LINE_WORDS; i++) {
-        passing |= fewer(words.getAtIndex(LONG, i) ^ wanted, places, tooMany) << i;
-      }
-      for (; passing != 0; passing &= passing - 1) {
-        check(read, lineRow[line] + Integer.numberOfTrailingZeros(passing));
+    run.touch(lineAt, lines);
+    for (int i = 0; i < lines; i++) {
+      int read = lineRead[i];
+      long passing = matchers[read].first.passing(sieves, lineAt[i], mismatches[read]);
+      if (passing != 0) {
+        passOn(read, lineNumber[i], passing);
       }
     }
   }
 
-  /** 1 if fewer than so many bases differ, else 0. */
-  private static int fewer(long differingBits, long places, int bases) {
-    return (Long.bitCount((differingBits | differingBits >>> 1) & places) - bases) >>> 31;
-  }
-
-  /** A read's rows come here in order. */
-  private void check(int read, long row) {
-    if (row < firstRow[read] || row >= endRow[read]) {
-      return;
+  /** Leaves out the line's entries of other buckets. */
+  private void passOn(int read, int line, long passing) {
+    long kept = 0;
+    for (long entries = passing; entries != 0; entries &= entries - 1) {
+      int row = line * LINE_ENTRIES + Sieve.entry(entries);
+      kept |= firstRow[read] <= row && row < endRow[read] ? Long.lowestOneBit(entries) : 0;
     }
-    while (run.firstRow(bucket[read] + 1) <= row) {
-      bucket[read]++;
-    }
-    SeedMatcher matcher = matchers[read];
-    long word = run.word(row);
-    if (matcher.accepts(run.key(bucket[read], word), Run.left(word))) {
-      long pointer = run.pointer(row, word);
-      int offset = Entry.offset(pointer) - matcher.seed.start();
-      if (offset >= 0) {
-        sink.accept(Candidate.of(Entry.family(pointer), offset, Lookup.pattern(matcher.lookup)));
-      }
+    if (kept != 0) {
+      passes.add(matchers[read], firstBucket[read], endBucket[read], mismatches[read], line, kept);
     }
   }
 }

@@ -1,7 +1,7 @@
 package org.seqshard.index.suffix;
 
 import java.util.BitSet;
-import org.seqshard.store.FileOutput;
+import java.util.stream.IntStream;
 
 /** Numbers the families of a run in key order. A number takes about half the bits of a key. */
 final class FamilyNumbers {
@@ -26,7 +26,7 @@ final class FamilyNumbers {
     return numberAtWord[key >>> 6] + Long.bitCount(words[key >>> 6] & Entry.mask(key & 63));
   }
 
-  void writeKeys(FileOutput out) {
-    keys.stream().forEach(out::writeInt);
+  IntStream keys() {
+    return keys.stream();
   }
 }

@@ -1,114 +1,105 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.index.suffix.Entry.mask;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.suffix.RunLayout.BLOCK_LINES;
+import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
+import static org.seqshard.store.FileFormat.BYTE;
 
 import java.lang.foreign.MemorySegment;
-import java.util.BitSet;
 import org.seqshard.spill.Bisect;
 import org.seqshard.store.StoredFile;
-import org.seqshard.wire.Bound;
 
-/** A file of sorted entries, read by row. Thread-safe. */
+/** Where the parts of a file of sorted entries are. For one request, on one thread. */
 final class Run {
-  /** With this many rows for each, listing a family in vain costs less than looking for it. */
-  private static final int ROWS_TO_LIST_A_FAMILY = 32;
+  private static final int RIGHT_SIEVES = 0;
+  private static final int LEFT_SIEVES = 1;
+  private static final int RESTS = 2;
 
+  private final StoredFile file;
   private final MemorySegment body;
   private final RunLayout layout;
+  private final Lines table;
   private final long blocksAt;
+  private final long blockBytes;
   private final long tableAt;
-  private final int blockBytes;
+  private final int lines;
+
+  /** Keeps the compiler from dropping the touches. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   Run(StoredFile file) {
-    this.body = file.body();
-    this.layout = RunLayout.read(body);
-    this.blocksAt = layout.blocksAt();
-    this.tableAt = body.byteSize() - (layout.buckets() + 1L) * Integer.BYTES;
-    this.blockBytes = layout.blockBytes();
+    this(file, RunLayout.read(file));
+  }
+
+  Run(StoredFile file, RunLayout layout) {
+    this.file = file;
+    this.body = file.unchecked();
+    this.layout = layout;
+    this.table = new Lines(file);
+    this.blocksAt = RunLayout.HEADER_BYTES + Lines.bytesFor(layout.families());
+    this.blockBytes =
+        RESTS * BLOCK_LINES * Lines.BYTES
+            + Lines.bytesFor((long) BLOCK_ENTRIES / Integer.SIZE * layout.restBits());
+    this.tableAt = file.size() - Lines.bytesFor(layout.buckets() + 1);
+    this.lines = Math.ceilDiv(layout.entries(), LINE_ENTRIES);
   }
 
   RunLayout layout() {
     return layout;
   }
 
-  MemorySegment body() {
-    return body;
+  int entries() {
+    return layout.entries();
   }
 
-  long entries() {
-    return firstRow(layout.buckets());
+  /** A new reader of the file. */
+  Lines lines() {
+    return new Lines(file);
   }
 
-  long firstRow(int bucket) {
-    return Integer.toUnsignedLong(body.get(INT, tableAt + (long) bucket * Integer.BYTES));
+  int firstRow(int bucket) {
+    return table.get(tableAt, bucket);
   }
 
-  int bucketOf(long row) {
-    return (int) Bisect.first(1, layout.buckets(), bucket -> firstRow((int) bucket) > row) - 1;
+  /** The bucket of a row, which is one of those from first up to end. */
+  int bucketOf(int row, int first, int end) {
+    return (int) Bisect.first(first + 1, end, bucket -> firstRow((int) bucket) > row) - 1;
   }
 
-  /** Where in the body a row's word is. The words of one block are adjacent. */
-  long wordAt(long row) {
-    return blockAt(row) + (row & (BLOCK_ENTRIES - 1)) * Long.BYTES;
+  /** Where the line with a bucket's first row is. */
+  long bucketAt(int bucket) {
+    return Lines.lineAt(tableAt, bucket);
   }
 
-  long word(long row) {
-    return body.get(LONG, wordAt(row));
+  /** Where one side's sieves are for the entries of a line. */
+  long sievesAt(int line, boolean ofLeft) {
+    return columnAt(line, ofLeft ? LEFT_SIEVES : RIGHT_SIEVES)
+        + (line & (BLOCK_LINES - 1L)) * Lines.BYTES;
   }
 
-  long key(int bucket, long word) {
-    return (long) (layout.firstBucket() + bucket) << layout.tailBits()
-        | (word & mask(layout.tailBits()));
+  /** Where the rests of a line's block start. */
+  long restsAt(int line) {
+    return columnAt(line, RESTS);
   }
 
-  static long left(long word) {
-    return word >>> RunLayout.WORD_KEY_BITS;
+  /** Where the line is in which a row's rest starts. */
+  long restAt(int row) {
+    int bit = row % BLOCK_ENTRIES * layout.restBits();
+    return Lines.lineAt(restsAt(row / LINE_ENTRIES), bit / Integer.SIZE);
   }
 
-  long pointer(long row, long word) {
-    long bit = (row & (BLOCK_ENTRIES - 1)) * layout.restBits();
-    // The table follows the last block, so these eight bytes never pass the body's end.
-    long packed = body.get(LONG, blockAt(row) + BLOCK_ENTRIES * Long.BYTES + (bit >>> 3));
-    long stored =
-        (packed >>> (bit & 7) & mask(layout.restBits())) << layout.spareBits()
-            | (word >>> layout.tailBits() & mask(layout.spareBits()));
-    return Entry.pointerTo(
-        familyKey(stored >>> layout.offsetBits()),
-        (int) (stored & mask(layout.offsetBits())) * layout.stride());
+  private long columnAt(int line, int column) {
+    long columnBytes = (long) Math.min(BLOCK_LINES, lines - (line & -BLOCK_LINES)) * Lines.BYTES;
+    return blocksAt + Integer.divideUnsigned(line, BLOCK_LINES) * blockBytes + column * columnBytes;
   }
 
-  /** Sets the key of every family that these rows point to, and perhaps of the run's others. */
-  void addFamilies(long firstRow, long endRow, BitSet keys) {
-    if (endRow - firstRow >= (long) ROWS_TO_LIST_A_FAMILY * layout.families()) {
-      for (int number = 0; number < layout.families(); number++) {
-        keys.set(familyKey(number));
-      }
-    } else {
-      for (long row = firstRow; row < endRow; row++) {
-        keys.set(Entry.family(pointer(row, word(row))));
-      }
+  /** Loads some lines into the cache, all at once. */
+  void touch(long[] places, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += body.get(BYTE, places[i]);
     }
-  }
-
-  private int familyKey(long number) {
-    return body.get(INT, RunLayout.HEADER_BYTES + number * Integer.BYTES);
-  }
-
-  /** The cut just before a row. */
-  Bound bound(long row) {
-    long word = word(row);
-    return Bound.newBuilder().setKey(key(bucketOf(row), word)).setTie(pointer(row, word)).build();
-  }
-
-  /** The number of entries below a cut. */
-  long rank(Bound cut) {
-    return Bisect.first(0, entries(), row -> SuffixCuts.ORDER.compare(bound(row), cut) >= 0);
-  }
-
-  private long blockAt(long row) {
-    return blocksAt + Long.divideUnsigned(row, BLOCK_ENTRIES) * blockBytes;
+    touched = sum;
   }
 }

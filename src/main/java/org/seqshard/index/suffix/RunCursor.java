@@ -3,19 +3,21 @@ package org.seqshard.index.suffix;
 /** Walks some rows of a run, holding the current one as an {@link Entry}. */
 final class RunCursor {
   private final Run run;
-  private final long endRow;
-  private long nextRow;
+  private final RunRows rows;
+  private final int endRow;
+  private int nextRow;
   private int bucket;
-  private long bucketEndRow;
+  private int bucketEndRow;
   long high;
   long low;
 
   /** Starts on the first row, which must exist. */
-  RunCursor(Run run, long firstRow, long endRow) {
+  RunCursor(Run run, int firstRow, int endRow) {
     this.run = run;
+    this.rows = new RunRows(run);
     this.nextRow = firstRow;
     this.endRow = endRow;
-    this.bucket = run.bucketOf(firstRow);
+    this.bucket = run.bucketOf(firstRow, 0, run.layout().buckets());
     this.bucketEndRow = run.firstRow(bucket + 1);
     advance();
   }
@@ -28,10 +30,10 @@ final class RunCursor {
     while (nextRow >= bucketEndRow) {
       bucketEndRow = run.firstRow(++bucket + 1);
     }
-    long word = run.word(nextRow);
-    long pointer = run.pointer(nextRow++, word);
-    high = Entry.high(run.key(bucket, word), pointer);
-    low = Entry.low(pointer, Run.left(word));
+    rows.moveTo(nextRow++);
+    long pointer = rows.pointer();
+    high = Entry.high(rows.key(bucket), pointer);
+    low = Entry.low(pointer, rows.left());
     return true;
   }
 

@@ -6,43 +6,63 @@ import static org.seqshard.index.suffix.Entry.mask;
 import static org.seqshard.store.FileFormat.INT;
 
 import java.lang.foreign.MemorySegment;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.store.FileOutput;
+import org.seqshard.store.StoredFile;
 
 /**
  * How the entries of one run are packed. A bucket is the entries whose keys share their first
- * {@code depth} bases; the bucket table implies those bases, and pointer bits take their place.
+ * {@code depth} bases, which the bucket table implies. An entry's sieves are the 8 bases on either
+ * side of those. A seek reads the sieves of one side alone until one passes.
  *
  * <pre>
- * header    64 bytes: the six fields of this record as ints, then zeros
- * families  their keys as ascending ints, padded to a multiple of 64 bytes
- * blocks    of 512 entries, the last one padded:
- *             512 words of 8 bytes: left (24 bits), the pointer's low bits, the key from depth on
- *             512 times the pointer's other bits, packed without gaps
- * table     buckets + 1 unsigned ints: the row of each bucket's first entry, then the entry count
+ * header    64 bytes: the seven fields of this record as ints, then zeros
+ * families  {@link Lines} of their keys, ascending
+ * blocks    of 15,360 entries, the last one shorter:
+ *             Lines of their right sieves, two in an int, the earlier in the low half
+ *             Lines of their left sieves
+ *             Lines of their rests, packed without gaps from the low bit up
+ * table     Lines of buckets + 1 ints: the row of each bucket's first entry, then the entry count
  * </pre>
  *
- * A stored pointer is the family's place in the list, followed by offset / stride in {@code
- * offsetBits}. A seek reads words alone until one passes its filter.
+ * A rest is the key's bases after its sieve, the left bases before theirs, and then the pointer:
+ * offset / stride in {@code offsetBits}, and the family's place in the list.
  */
 record RunLayout(
-    int stride, int families, int offsetBits, int depth, int firstBucket, int buckets) {
+    int stride,
+    int families,
+    int offsetBits,
+    int depth,
+    int firstBucket,
+    int buckets,
+    int entries) {
   static final int HEADER_BYTES = 64;
-  static final int BLOCK_ENTRIES = 512;
+  static final int LINE_ENTRIES = 2 * Lines.INTS;
+  static final int BLOCK_LINES = 512;
+  static final int BLOCK_ENTRIES = BLOCK_LINES * LINE_ENTRIES;
 
-  /** The key bits that a word has room for beside the left bases. */
-  static final int WORD_KEY_BITS = Long.SIZE - LEFT_BITS;
+  static final int SIEVE_BASES = 8;
+  static final int SIEVE_BITS = 2 * SIEVE_BASES;
 
-  private static final int MIN_DEPTH = (KEY_BITS - WORD_KEY_BITS) / 2;
+  private static final int MIN_DEPTH = 4;
   private static final int MAX_DEPTH = 15;
   private static final int MAX_MEAN_BUCKET_ENTRIES = 12;
 
   /** The writer keeps the table in the heap. */
   private static final int MAX_BUCKETS = 1 << 22;
 
-  /** The layout for about this many entries, with keys from first to last. */
+  private static final int MAX_ENTRIES = Integer.MAX_VALUE - BLOCK_ENTRIES;
+
+  /** The layout for this many entries, with keys from first to last. */
   static RunLayout choose(
       int stride, int families, int maxOffset, long entries, long firstKey, long lastKey) {
+    if (entries > MAX_ENTRIES) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "One node got over 2 billion new suffixes at once. Load fewer samples in a batch.");
+    }
     int depth = MIN_DEPTH;
     while (depth < MAX_DEPTH
         && entries > MAX_MEAN_BUCKET_ENTRIES * bucketsAt(depth, firstKey, lastKey)
@@ -55,7 +75,8 @@ record RunLayout(
         bitsFor(maxOffset / stride),
         depth,
         (int) (firstKey >>> (KEY_BITS - 2 * depth)),
-        (int) bucketsAt(depth, firstKey, lastKey));
+        (int) bucketsAt(depth, firstKey, lastKey),
+        (int) entries);
   }
 
   /** The depth of the runs of an array of this many entries, were each range one run. */
@@ -76,18 +97,21 @@ record RunLayout(
     return Integer.SIZE - Integer.numberOfLeadingZeros(largest);
   }
 
-  static RunLayout read(MemorySegment body) {
+  static RunLayout read(StoredFile file) {
+    MemorySegment header = file.read(0, HEADER_BYTES);
     return new RunLayout(
-        body.getAtIndex(INT, 0),
-        body.getAtIndex(INT, 1),
-        body.getAtIndex(INT, 2),
-        body.getAtIndex(INT, 3),
-        body.getAtIndex(INT, 4),
-        body.getAtIndex(INT, 5));
+        header.getAtIndex(INT, 0),
+        header.getAtIndex(INT, 1),
+        header.getAtIndex(INT, 2),
+        header.getAtIndex(INT, 3),
+        header.getAtIndex(INT, 4),
+        header.getAtIndex(INT, 5),
+        header.getAtIndex(INT, 6));
   }
 
   void write(FileOutput out) {
-    for (int field : new int[] {stride, families, offsetBits, depth, firstBucket, buckets}) {
+    for (int field :
+        new int[] {stride, families, offsetBits, depth, firstBucket, buckets, entries}) {
       out.writeInt(field);
     }
     out.align(HEADER_BYTES);
@@ -98,32 +122,46 @@ record RunLayout(
     return (int) Math.min(mask(offsetBits) * stride + stride - 1, mask(Candidate.OFFSET_BITS));
   }
 
-  /** The key bits that a word really holds. */
-  int tailBits() {
-    return KEY_BITS - 2 * depth;
-  }
-
-  /** The pointer bits in a word. */
-  int spareBits() {
-    return WORD_KEY_BITS - tailBits();
-  }
-
-  /** The pointer bits outside the word. */
-  int restBits() {
-    return Math.max(1, bitsFor(families - 1) + offsetBits - spareBits());
-  }
-
-  /** Where the first block is: on a cache line's edge, like every block. */
-  long blocksAt() {
-    return HEADER_BYTES * (1 + Math.ceilDiv((long) families * Integer.BYTES, HEADER_BYTES));
-  }
-
-  int blockBytes() {
-    return BLOCK_ENTRIES / Byte.SIZE * (Long.SIZE + restBits());
-  }
-
   /** The key's place in the table; outside it if the run has no such keys. */
-  long bucket(long key) {
-    return (key >>> tailBits()) - firstBucket;
+  int bucket(long key) {
+    return (int) (key >>> (KEY_BITS - 2 * depth)) - firstBucket;
+  }
+
+  int rightSieve(long key) {
+    return (int) (key >>> farKeyBits() & mask(SIEVE_BITS));
+  }
+
+  static int leftSieve(long left) {
+    return (int) (left & mask(SIEVE_BITS));
+  }
+
+  /** The bases that neither the bucket nor a sieve holds. */
+  long farBases(long key, long left) {
+    return left >>> SIEVE_BITS << farKeyBits() | (key & mask(farKeyBits()));
+  }
+
+  long key(int bucket, int sieve, long farBases) {
+    return ((long) (firstBucket + bucket) << SIEVE_BITS | sieve) << farKeyBits()
+        | (farBases & mask(farKeyBits()));
+  }
+
+  long left(int sieve, long farBases) {
+    return farBases >>> farKeyBits() << SIEVE_BITS | sieve;
+  }
+
+  private int farKeyBits() {
+    return KEY_BITS - 2 * depth - SIEVE_BITS;
+  }
+
+  int farBits() {
+    return LEFT_BITS - SIEVE_BITS + farKeyBits();
+  }
+
+  int pointerBits() {
+    return bitsFor(families - 1) + offsetBits;
+  }
+
+  int restBits() {
+    return farBits() + pointerBits();
   }
 }

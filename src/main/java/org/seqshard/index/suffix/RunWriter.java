@@ -1,87 +1,92 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.index.suffix.Entry.mask;
+import static com.google.common.base.Preconditions.checkState;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
 
-import java.util.Arrays;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
 import org.seqshard.store.FileOutput;
 import org.seqshard.wire.FileRef;
 
 /** Writes ascending entries as a run, laid out as {@link RunLayout} says. */
 final class RunWriter {
-  private static final long MAX_ENTRIES = mask(Integer.SIZE);
-
   private final RunLayout layout;
   private final FamilyNumbers families;
   private final FileOutput out;
+  private final LineWriter lines;
   private final int[] bucketSizes;
+  private final char[] rightSieves;
+  private final char[] leftSieves;
   private final long[] rests;
-  private long entries;
+  private int restBits;
+  private int entries;
 
   RunWriter(RunLayout layout, FamilyNumbers families, FileOutput out) {
     this.families = families;
     this.layout = layout;
     this.out = out;
+    this.lines = new LineWriter(out);
     this.bucketSizes = new int[layout.buckets()];
-    this.rests = new long[BLOCK_ENTRIES * layout.restBits() / Long.SIZE];
+    int blockEntries = Math.min(BLOCK_ENTRIES, layout.entries());
+    this.rightSieves = new char[blockEntries];
+    this.leftSieves = new char[blockEntries];
+    this.rests = new long[blockEntries * layout.restBits() / Long.SIZE + 2];
     layout.write(out);
-    families.writeKeys(out);
-    out.align(RunLayout.HEADER_BYTES);
+    families.keys().forEach(lines::add);
+    lines.pad();
   }
 
   void add(long high, long low) {
     long key = Entry.key(high);
+    long left = Entry.left(low);
     long pointer = Entry.pointer(high, low);
-    long stored =
+    rightSieves[entries % BLOCK_ENTRIES] = (char) layout.rightSieve(key);
+    leftSieves[entries % BLOCK_ENTRIES] = (char) RunLayout.leftSieve(left);
+    put(layout.farBases(key, left), layout.farBits());
+    put(
         (long) families.numberOf(Entry.family(pointer)) << layout.offsetBits()
-            | Entry.offset(pointer) / layout.stride();
-    out.writeLong(
-        Entry.left(low) << RunLayout.WORD_KEY_BITS
-            | (stored & mask(layout.spareBits())) << layout.tailBits()
-            | (key & mask(layout.tailBits())));
-    putRest(stored >>> layout.spareBits());
-    bucketSizes[(int) layout.bucket(key)]++;
+            | Entry.offset(pointer) / layout.stride(),
+        layout.pointerBits());
+    bucketSizes[layout.bucket(key)]++;
     if (++entries % BLOCK_ENTRIES == 0) {
-      endBlock();
+      endBlock(BLOCK_ENTRIES);
     }
   }
 
   FileRef finish() {
-    if (entries > MAX_ENTRIES) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          "One node got over 2^32 new suffixes at once. Load fewer samples in a batch.");
-    }
-    if (entries % BLOCK_ENTRIES != 0) {
-      for (long row = entries; row % BLOCK_ENTRIES != 0; row++) {
-        out.writeLong(0);
-      }
-      endBlock();
-    }
+    checkState(entries == layout.entries(), "%s entries for %s", entries, layout);
+    endBlock(entries % BLOCK_ENTRIES);
     int row = 0;
     for (int size : bucketSizes) {
-      out.writeInt(row);
+      lines.add(row);
       row += size;
     }
-    out.writeInt(row);
+    lines.add(row);
+    lines.pad();
     return out.finish();
   }
 
-  private void putRest(long rest) {
-    int bit = (int) (entries % BLOCK_ENTRIES) * layout.restBits();
-    int shift = bit % Long.SIZE;
-    rests[bit / Long.SIZE] |= rest << shift;
-    if (shift + layout.restBits() > Long.SIZE) {
-      rests[bit / Long.SIZE + 1] = rest >>> (Long.SIZE - shift);
-    }
+  private void put(long value, int bits) {
+    int word = restBits / Long.SIZE;
+    int shift = restBits % Long.SIZE;
+    rests[word] |= value << shift;
+    rests[word + 1] = value >>> 1 >>> (Long.SIZE - 1 - shift);
+    restBits += bits;
   }
 
-  private void endBlock() {
-    for (long packed : rests) {
-      out.writeLong(packed);
+  private void write(char[] sieves, int count) {
+    for (int i = 0; i < count; i += 2) {
+      lines.add(sieves[i] | (i + 1 < count ? sieves[i + 1] : 0) << Character.SIZE);
     }
-    Arrays.fill(rests, 0);
+    lines.pad();
+  }
+
+  private void endBlock(int count) {
+    write(rightSieves, count);
+    write(leftSieves, count);
+    for (int bit = 0; bit < restBits; bit += Integer.SIZE) {
+      lines.add((int) (rests[bit / Long.SIZE] >>> bit));
+    }
+    lines.pad();
+    rests[0] = 0;
+    restBits = 0;
   }
 }

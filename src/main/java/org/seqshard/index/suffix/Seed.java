@@ -18,6 +18,15 @@ record Seed(int start, int laterParts) {
     return Integer.bitCount(laterParts & ((2 << place) - 1));
   }
 
+  /** The first place that allows more than so many mismatches; 32 if none does. */
+  int exactUntil(int mismatches) {
+    int parts = laterParts;
+    for (int i = 0; i < mismatches; i++) {
+      parts &= parts - 1;
+    }
+    return Integer.numberOfTrailingZeros(parts);
+  }
+
   /** The mismatches that this seed, and no later one, must account for. */
   int mismatches() {
     return Integer.bitCount(laterParts);

@@ -25,10 +25,7 @@ record SeedCosts(int length, int maxMismatches, long excluded, long entries) {
   static SeedCosts of(Probe probe, long entries) {
     long top = Long.highestOneBit(entries);
     return new SeedCosts(
-        probe.length(),
-        probe.maxMismatches(),
-        probe.notA() + probe.notC() + probe.notG() + probe.notT(),
-        entries & (top | top >>> 1));
+        probe.length(), probe.maxMismatches(), probe.excluded(), entries & (top | top >>> 1));
   }
 
   double nanos(Seed seed) {

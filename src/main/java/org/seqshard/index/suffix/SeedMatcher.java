@@ -3,73 +3,93 @@ package org.seqshard.index.suffix;
 import static org.seqshard.index.suffix.Entry.KEY_BASES;
 import static org.seqshard.index.suffix.Entry.KEY_BITS;
 import static org.seqshard.index.suffix.Entry.LEFT_BASES;
-import static org.seqshard.index.suffix.Entry.mask;
-import static org.seqshard.index.suffix.RunLayout.WORD_KEY_BITS;
 
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Probe;
 
-/** A look-up joined with its probe: decides which entries are its candidates. */
+/** A look-up joined with its probe, for one run: decides which entries are its candidates. */
 final class SeedMatcher {
   final long lookup;
   final Seed seed;
-  final int maxMismatches;
 
-  /** The probe's bases where a run's word has them. */
-  final long word;
+  /** The sieve that stops more entries, and the other. */
+  final Sieve first;
 
-  /** The low bit of each base in {@link #word} that is a plain letter of the probe. */
-  final long plainPlaces;
+  final Sieve second;
 
-  /** The probe's bases from the seed's start on that a key covers. */
-  final int rightBases;
+  /** The seed's bases that choose a bucket. */
+  final int bucketBases;
 
-  /** Out of the cache by the time of the seek, so read only for passing entries and IUPAC codes. */
   private final Probe probe;
 
+  /**
+   * From the seed's start on: a base that each letter matches, and the low bit of all not plain.
+   */
   private final long letters;
-  private final long plain;
 
-  SeedMatcher(long lookup, Probe probe) {
+  private final long degenerate;
+
+  SeedMatcher(RunLayout layout, long lookup, Probe probe, long plainPlaces) {
     this.lookup = lookup;
     this.probe = probe;
-    this.maxMismatches = probe.maxMismatches();
     this.seed = Lookup.seed(lookup);
-    this.rightBases = Math.min(probe.length() - seed.start(), KEY_BASES);
-    long excluded = probe.notA() + probe.notC() + probe.notG() + probe.notT();
-    this.letters = (probe.notA() & probe.notC()) << 1 | (probe.notA() & probe.notG());
-    this.plain = excluded & excluded >>> 1 & Bases.LOW_BITS;
-    this.word = asWord(letters);
-    this.plainPlaces = asWord(plain);
+    this.bucketBases = Math.min(probe.length() - seed.start(), layout.depth());
+    long lowest = probe.lowestBases();
+    this.letters = lowest << (2 * seed.start());
+    this.degenerate = (~plainPlaces & Bases.LOW_BITS) << (2 * seed.start());
+    // A match that is this seed's to report has exactly the seed's mismatches from its start on.
+    var left =
+        new Sieve(
+            true,
+            RunLayout.leftSieve(leftOf(lowest)),
+            RunLayout.leftSieve(leftOf(plainPlaces)),
+            probe.maxMismatches() - seed.mismatches());
+    var right =
+        new Sieve(
+            false,
+            layout.rightSieve(keyOf(lowest)),
+            layout.rightSieve(keyOf(plainPlaces)),
+            seed.mismatches());
+    // Most buckets of a seed with later parts have used up one of its mismatches.
+    boolean leftFirst = left.strength() > right.strength() + (seed.laterParts() == 0 ? 0 : 2);
+    this.first = leftFirst ? left : right;
+    this.second = leftFirst ? right : left;
   }
 
-  /** How many of the seed's bases from this one on are plain letters within one part. */
-  int forcedBases(int from) {
-    long degenerate = (~plain & Bases.LOW_BITS) << (2 * (seed.start() + from));
-    return Math.min(
-        Long.numberOfLeadingZeros(degenerate) / 2,
-        Integer.numberOfTrailingZeros(seed.laterParts() >>> (from + 1)) + 1);
+  /** So many bases of the look-up's prefix, and then the probe's letters, to the run's depth. */
+  int firstBucket(int bases, int depth) {
+    long key = Lookup.firstKey(lookup) << (Long.SIZE - KEY_BITS) | (letters & -1L >>> (2 * bases));
+    return (int) (key >>> (Long.SIZE - 2 * depth));
+  }
+
+  /** The first place from this one on that allows several bases, or else {@link #bucketBases}. */
+  int nextFork(int from, int mismatches) {
+    int loose = Math.max(from, seed.exactUntil(mismatches));
+    int ambiguous = from + Long.numberOfLeadingZeros(degenerate << (2 * from)) / 2;
+    return Math.min(Math.min(loose, ambiguous), bucketBases);
+  }
+
+  /** False if two buckets differ only beyond the probe's end. */
+  boolean tellsApart(RunLayout layout, int bucket, int other) {
+    int differing = (layout.firstBucket() + bucket) ^ (layout.firstBucket() + other);
+    return differing >>> (2 * (layout.depth() - bucketBases)) != 0;
   }
 
   /** The bases that match one of the seed's, as {@link Probe#set} gives them. */
-  int set(int base) {
-    return forcedBases(base) > 0 ? 1 << bases(base, 1) : probe.set(seed.start() + base);
-  }
-
-  /** Some of the seed's plain letters, in the low bits. */
-  int bases(int from, int count) {
-    return (int) (letters << (2 * (seed.start() + from)) >>> (Long.SIZE - 2 * count));
+  int set(int place) {
+    return probe.set(seed.start() + place);
   }
 
   /** Whether the entry can be a match, and one that is this seed's to report. */
   boolean accepts(long key, long left) {
     int start = seed.start();
+    int rightBases = Math.min(probe.length() - start, KEY_BASES);
     long window = left << 1 << (63 - 2 * start) | key << (Long.SIZE - KEY_BITS) >>> (2 * start);
     long differing =
         probe.mismatchBits(window)
             & -1L >>> (2 * Math.max(0, start - LEFT_BASES))
             & -1L << (Long.SIZE - 2 * (start + rightBases));
-    if (Long.bitCount(differing) > maxMismatches
+    if (Long.bitCount(differing) > probe.maxMismatches()
         || key < Lookup.firstKey(lookup)
         || key > Lookup.lastKey(lookup)) {
       return false;
@@ -84,9 +104,11 @@ final class SeedMatcher {
     return mismatches + unseenBases >= seed.mismatches();
   }
 
-  private long asWord(long window) {
-    long left = window >>> 1 >>> (63 - 2 * seed.start());
-    long key = window << (2 * seed.start()) >>> (Long.SIZE - KEY_BITS);
-    return left << WORD_KEY_BITS | (key & mask(WORD_KEY_BITS));
+  private long leftOf(long window) {
+    return window >>> 1 >>> (63 - 2 * seed.start());
+  }
+
+  private long keyOf(long window) {
+    return window << (2 * seed.start()) >>> (Long.SIZE - KEY_BITS);
   }
 }

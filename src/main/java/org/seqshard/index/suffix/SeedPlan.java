@@ -2,6 +2,7 @@ package org.seqshard.index.suffix;
 
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Probe;
 
 /** The seeds that find a probe, and what they are expected to cost. Immutable. */
@@ -27,11 +28,18 @@ public final class SeedPlan {
 
   /** Gives the {@link Lookup}s for the probe that was planned, which has this pattern number. */
   public void lookups(Probe probe, int pattern, LongConsumer sink) {
+    long letters = probe.lowestBases();
+    long degenerate = probe.plainPlaces() ^ Bases.LOW_BITS;
     for (Seed seed : seeds) {
       int exactBases = Integer.numberOfTrailingZeros(seed.laterParts());
       int bases =
           Math.min(Math.min(exactBases, probe.length() - seed.start()), Lookup.MAX_PREFIX_BASES);
-      new Prefixes(probe, pattern, seed, bases, sink).extend(0, 0, 1);
+      int dropped = Long.SIZE - 2 * bases;
+      if (degenerate << (2 * seed.start()) >>> dropped == 0) {
+        sink.accept(Lookup.of(pattern, seed, letters << (2 * seed.start()) >>> dropped, bases));
+      } else {
+        new Prefixes(probe, pattern, seed, bases, sink).extend(0, 0, 1);
+      }
     }
   }
 

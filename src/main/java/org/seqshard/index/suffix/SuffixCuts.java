@@ -25,9 +25,10 @@ public final class SuffixCuts {
   /** Every {@code step}-th entry of a run. Samples taken with one step can be pooled. */
   public static List<Bound> sample(StoredFile file, long step) {
     var run = new Run(file);
+    var rows = new RunRows(run);
     List<Bound> samples = new ArrayList<>();
     for (long row = step / 2; row < run.entries(); row += step) {
-      samples.add(run.bound(row));
+      samples.add(rows.bound((int) row));
     }
     return samples;
   }

@@ -11,14 +11,16 @@ import org.seqshard.store.StoredFile;
 
 /** The runs of one suffix range, open for seeks. Cheap to open, and thread-safe. */
 public final class SuffixRange {
-  private final List<Run> runs;
+  private final List<StoredFile> files;
+  private final List<RunLayout> layouts;
 
-  private SuffixRange(List<Run> runs) {
-    this.runs = runs;
+  private SuffixRange(List<StoredFile> files) {
+    this.files = files;
+    this.layouts = files.stream().map(RunLayout::read).toList();
   }
 
   public static SuffixRange open(List<StoredFile> files) {
-    return new SuffixRange(files.stream().map(Run::new).toList());
+    return new SuffixRange(files);
   }
 
   /**
@@ -32,16 +34,12 @@ public final class SuffixRange {
     // In key order, look-ups that share pages follow one another.
     long[] sorted = lookups.clone();
     Arrays.sort(sorted);
-    var matchers = new SeedMatcher[lookups.length];
-    Arrays.setAll(
-        matchers, i -> new SeedMatcher(sorted[i], probes.apply(Lookup.pattern(sorted[i]))));
-    for (Run run : runs) {
-      var reads = new BucketReads(run, matchers.length, cancellation, sink);
-      var seek = new RunSeek(run.layout(), reads);
-      for (SeedMatcher matcher : matchers) {
-        seek.add(matcher);
-      }
-      reads.flush();
+    var probeOfLookup = new Probe[sorted.length];
+    Arrays.setAll(probeOfLookup, i -> probes.apply(Lookup.pattern(sorted[i])));
+    for (int i = 0; i < files.size(); i++) {
+      var run = new Run(files.get(i), layouts.get(i));
+      var reads = new BucketReads(run, sorted.length, cancellation, sink);
+      new RunSeek(run.layout(), reads).seek(sorted, probeOfLookup);
     }
   }
 }

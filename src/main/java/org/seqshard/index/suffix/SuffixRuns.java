@@ -18,7 +18,7 @@ public final class SuffixRuns {
   private SuffixRuns() {}
 
   public static long entries(StoredFile file) {
-    return new Run(file).entries();
+    return RunLayout.read(file).entries();
   }
 
   /** About how many entries runs of this total size hold. */
@@ -52,17 +52,19 @@ public final class SuffixRuns {
         return false;
       }
     }
-    return run.rank(low) == 0 && run.rank(high) == run.entries();
+    var rows = new RunRows(run);
+    return rows.rank(low) == 0 && rows.rank(high) == run.entries();
   }
 
-  private record Slice(Run run, long firstRow, long endRow) {}
+  private record Slice(Run run, RunRows rows, int firstRow, int endRow) {}
 
   private static Optional<FileRef> write(
       List<StoredFile> files, Bound low, Bound high, FileKind kind, FileStore store) {
     List<Slice> slices = new ArrayList<>();
     for (StoredFile file : files) {
       var run = new Run(file);
-      var slice = new Slice(run, run.rank(low), run.rank(high));
+      var rows = new RunRows(run);
+      var slice = new Slice(run, rows, rows.rank(low), rows.rank(high));
       if (slice.firstRow < slice.endRow) {
         slices.add(slice);
       }
@@ -71,7 +73,7 @@ public final class SuffixRuns {
       return Optional.empty();
     }
     var keys = new BitSet();
-    slices.forEach(slice -> slice.run.addFamilies(slice.firstRow, slice.endRow, keys));
+    slices.forEach(slice -> slice.rows.addFamilies(slice.firstRow, slice.endRow, keys));
     var families = new FamilyNumbers(keys);
     try (var out = store.create(kind)) {
       var writer = new RunWriter(layoutFor(slices, families), families, out);
@@ -93,8 +95,8 @@ public final class SuffixRuns {
     for (Slice slice : slices) {
       maxOffset = Math.max(maxOffset, slice.run.layout().maxOffset());
       entries += slice.endRow - slice.firstRow;
-      firstKey = Math.min(firstKey, slice.run.bound(slice.firstRow).getKey());
-      lastKey = Math.max(lastKey, slice.run.bound(slice.endRow - 1).getKey());
+      firstKey = Math.min(firstKey, slice.rows.bound(slice.firstRow).getKey());
+      lastKey = Math.max(lastKey, slice.rows.bound(slice.endRow - 1).getKey());
     }
     int stride = slices.getFirst().run.layout().stride();
     return RunLayout.choose(stride, families.count(), maxOffset, entries, firstKey, lastKey);

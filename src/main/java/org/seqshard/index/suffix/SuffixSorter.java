@@ -58,7 +58,8 @@ public final class SuffixSorter implements AutoCloseable {
       long left = Bases.window(bases, at - leftBases) >>> 1 >>> (Long.SIZE - 1 - 2 * leftBases);
       buffer.add(
           Entry.high((key & ~missingRight) | (noise & missingRight), pointer),
-          Entry.low(pointer, left | (noise >>> RunLayout.WORD_KEY_BITS & ~mask(2 * leftBases))));
+          Entry.low(
+              pointer, left | (noise >>> (Long.SIZE - Entry.LEFT_BITS) & ~mask(2 * leftBases))));
       bufferedFamilies.set(family);
       maxOffset = Math.max(maxOffset, firstOffset + at);
       if (buffer.size() == bufferEntries) {

@@ -1,0 +1,59 @@
+package org.seqshard.index.suffix;
+
+import static org.seqshard.index.suffix.RunLayout.SIEVE_BASES;
+
+/**
+ * Compares a probe's plain letters on one side of a seed's bucket with a line of that side's
+ * sieves, four in a word.
+ */
+final class Sieve {
+  private static final long EACH = 0x0001_0001_0001_0001L;
+
+  /** Whether it is for the bases before a key, or for those of the key. */
+  final boolean left;
+
+  private final long wanted;
+  private final long places;
+  private final int allowed;
+
+  /**
+   * @param places the low bit of each base to compare
+   * @param allowed the mismatches on this side, the bucket's included
+   */
+  Sieve(boolean left, int wanted, int places, int allowed) {
+    this.left = left;
+    this.wanted = wanted * EACH;
+    this.places = allowed < SIEVE_BASES ? places * EACH : 0;
+    this.allowed = allowed;
+  }
+
+  /** Roughly the logarithm, to base 4, of how many entries fail for each that passes. */
+  int strength() {
+    return Long.bitCount(places) / 4 - 2 * allowed;
+  }
+
+  /**
+   * Checks a line, and gives a bit for each entry that passes, which {@link #entry} reads.
+   *
+   * @param known the mismatches that the line's buckets have in their own bases
+   */
+  long passing(Lines lines, long lineAt, int known) {
+    // With this added to a count in a sieve's top four bits, the highest says "too many".
+    long bias = (Math.max(0, SIEVE_BASES - 1 - allowed + (left ? 0 : known)) << 12) * EACH;
+    lines.check(lineAt);
+    long failing = 0;
+    for (int word = 0; word < Lines.WORDS; word++) {
+      long bits = lines.word(lineAt, word) ^ wanted;
+      long differing = (bits | bits >>> 1) & places;
+      long counts = ((differing + (differing >>> 2)) & 0x3333 * EACH) * 0x1111 + bias;
+      failing = failing >>> 1 | (counts & 0x8000_8000_8000_8000L);
+    }
+    return ~failing & 0x7F00_7F00_FF00_FF00L;
+  }
+
+  /** The place in its line of the entry that the lowest bit stands for. */
+  static int entry(long passing) {
+    int bit = Long.numberOfTrailingZeros(passing);
+    return 4 * (bit & 7) + (bit >>> 4);
+  }
+}
