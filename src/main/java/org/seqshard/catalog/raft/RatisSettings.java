@@ -18,7 +18,7 @@ import org.apache.ratis.util.TimeDuration;
 /** Where Ratis's defaults do not suit a catalog. It syncs before it acknowledges by default. */
 final class RatisSettings {
   /** Long, since no query waits for an election and a busy node should not cause one. */
-  static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofMillis(1_600);
+  static final Duration LONGEST_ELECTION_TIMEOUT = Duration.ofSeconds(4);
 
   /** A command with room for its envelope. */
   static final SizeInBytes ENTRY_LIMIT = SizeInBytes.valueOf(Seat.MAX_COMMAND_BYTES + 4_096);
@@ -38,7 +38,7 @@ final class RatisSettings {
     Rpc.setTimeoutMax(properties, millis(election));
     Rpc.setFirstElectionTimeoutMin(properties, millis(50));
     Rpc.setFirstElectionTimeoutMax(properties, millis(300));
-    Rpc.setSleepTime(properties, millis(50));
+    Rpc.setSleepTime(properties, millis(100));
     // Also the time for which a leader that lost its majority may not stand again.
     LeaderElection.setLeaderStepDownWaitTime(properties, millis(election));
     // Past this pause Ratis closes the server, and the leader would have to admit a new one.

@@ -37,7 +37,7 @@ import org.seqshard.wire.RaftCall;
 /** Carries Ratis's messages on the node's own port, behind the same secret and TLS as all else. */
 final class Transport implements RaftServerRpc, ServerFactory {
   private static final String PEERS = "seqshard.peers";
-  private static final long TIMEOUT_MILLIS = 3_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
   private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
 
   private final Peers peers;

@@ -33,13 +33,23 @@ public final class Regrouping {
   private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Several elections' worth. */
   private static final Duration STUCK_AFTER = Duration.ofSeconds(6);
+
+  /**
+   * Several elections' worth, for a group whose majority still has its seats. That is more likely
+   * overloaded than stuck, and regrouping adds to its load, so each one soon after doubles this.
+   */
+  private static final Duration SEATED_STUCK_AFTER = Duration.ofSeconds(12);
+
+  private static final Duration SOON_AFTER = Duration.ofMinutes(2);
+  private static final int MAX_DOUBLINGS = 2;
 
   private final String name;
   private final Voter voter;
   private final Peers peers;
   private long hopefulNanos = System.nanoTime();
+  private long regroupedNanos = hopefulNanos;
+  private int doublings;
   private Set<String> awaited = Set.of();
 
   public Regrouping(String name, Voter voter, Peers peers) {
@@ -84,12 +94,21 @@ public final class Regrouping {
       return;
     }
     long seated = standings.values().stream().filter(Standing::getSeated).count();
-    boolean hopeless = stuck || seated <= voters.size() / 2;
+    boolean unseated = seated <= voters.size() / 2;
+    boolean hopeless = unseated || (stuck && withoutLost) || isSeatedButStuck();
     if (hopeless && (withoutLost || voters.getFirst().equals(name))) {
       long seen = standings.values().stream().mapToLong(Standing::getGeneration).max().orElse(0);
       regroup(known, Math.max(seen + 1, System.currentTimeMillis()), withoutLost);
       hopefulNanos = System.nanoTime();
+      regroupedNanos = hopefulNanos;
+      doublings = unseated ? 0 : Math.min(doublings + 1, MAX_DOUBLINGS);
     }
+  }
+
+  private boolean isSeatedButStuck() {
+    long now = System.nanoTime();
+    doublings = now - regroupedNanos > SOON_AFTER.toNanos() ? 0 : doublings;
+    return now - hopefulNanos > (SEATED_STUCK_AFTER.toNanos() << doublings);
   }
 
   private void regroup(CatalogState known, long generation, boolean withoutLost) {

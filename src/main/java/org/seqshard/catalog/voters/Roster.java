@@ -34,6 +34,10 @@ import org.slf4j.LoggerFactory;
 public final class Roster {
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
   private static final Duration INVITE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A recruit must first start Ratis, perhaps in a JVM that is itself just starting. */
+  private static final Duration RECRUIT_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int CHANGE_SECONDS = 30;
   private static final int RECRUITING_ROUNDS = 3;
@@ -77,7 +81,7 @@ public final class Roster {
     if (calm && System.nanoTime() - settledNanos < REST.toNanos()) {
       return;
     }
-    Map<String, SeatRecord> answers = invite(leader, state, state.voters());
+    Map<String, SeatRecord> answers = invite(leader, state, state.voters(), INVITE_TIMEOUT);
     silentSinceNanos.keySet().retainAll(state.voters());
     state.voters().forEach(voter -> silentSinceNanos.putIfAbsent(voter, System.nanoTime()));
     Set<SeatRecord> members = Set.copyOf(leader.members());
@@ -190,7 +194,9 @@ public final class Roster {
     int needed = Math.max(1, votersWanted(fit.size()) - state.voters().size());
     return Lists.partition(Lists.transform(candidates, NodeRecord::getName), needed).stream()
         .limit(RECRUITING_ROUNDS)
-        .flatMap(round -> round.stream().filter(invite(leader, state, round)::containsKey))
+        .flatMap(
+            round ->
+                round.stream().filter(invite(leader, state, round, RECRUIT_TIMEOUT)::containsKey))
         .findFirst();
   }
 
@@ -207,9 +213,10 @@ public final class Roster {
     }
   }
 
-  private Map<String, SeatRecord> invite(Seat leader, CatalogState state, List<String> nodes) {
+  private Map<String, SeatRecord> invite(
+      Seat leader, CatalogState state, List<String> nodes, Duration timeout) {
     var group = Regrouping.request(state, leader.generation());
-    return Poll.of(peers, nodes, INVITE_TIMEOUT, (stub, reply) -> stub.invite(group, reply));
+    return Poll.of(peers, nodes, timeout, (stub, reply) -> stub.invite(group, reply));
   }
 
   private static <T> T await(CompletableFuture<T> change) {
