@@ -27,8 +27,12 @@ public final class Foreground {
 
   /** Waits until it is the turn of this many bytes, sent or received. */
   public static void giveWay(int bytes) {
-    if (bytes > 0 && System.nanoTime() - lastQueryNanos < REMEMBERED_NANOS) {
+    if (bytes > 0 && isBusy()) {
       BULK.acquire(bytes);
     }
+  }
+
+  public static boolean isBusy() {
+    return System.nanoTime() - lastQueryNanos < REMEMBERED_NANOS;
   }
 }

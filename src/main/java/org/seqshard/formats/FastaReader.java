@@ -127,7 +127,11 @@ public final class FastaReader {
   }
 
   private static int endOfLetters(byte[] buffer, int from, int limit) {
-    for (int i = from; i < limit; i++) {
+    int plain = from;
+    while (plain + Long.BYTES <= limit && EightLetters.areBases(EightLetters.at(buffer, plain))) {
+      plain += Long.BYTES;
+    }
+    for (int i = plain; i < limit; i++) {
       if (!IS_LETTER[buffer[i] & 0xff]) {
         return i;
       }

@@ -1,6 +1,6 @@
 package org.seqshard.ingest;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -15,8 +15,10 @@ import org.seqshard.wire.PartsChunk;
 
 /** Streams parts no faster than their reader takes them. */
 final class PartSender {
-  /** Small, since queries share the connection and a thousand builders may pull at once. */
-  private static final int CHUNK_BYTES = 64 << 10;
+  /** A query's call may have to wait behind one chunk. */
+  private static final int SMALL_CHUNK_BYTES = 64 << 10;
+
+  private static final int LARGE_CHUNK_BYTES = 512 << 10;
 
   private final ServerCallStreamObserver<PartsChunk> call;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -35,7 +37,9 @@ final class PartSender {
       var head = PartsChunk.newBuilder();
       parts.forEach(part -> head.addLengths(part.byteSize()));
       call.onNext(head.build());
-      var buffer = ByteBuffer.allocate(CHUNK_BYTES);
+      long bytes = parts.stream().mapToLong(MemorySegment::byteSize).sum();
+      int chunkBytes = Foreground.isBusy() ? SMALL_CHUNK_BYTES : LARGE_CHUNK_BYTES;
+      var buffer = ByteBuffer.allocate((int) Math.min(bytes, chunkBytes));
       for (MemorySegment part : parts) {
         for (long at = 0; at < part.byteSize(); ) {
           long step = Math.min(buffer.remaining(), part.byteSize() - at);
@@ -61,7 +65,9 @@ final class PartSender {
       }
       wakeUps.acquireUninterruptibly();
     }
-    call.onNext(PartsChunk.newBuilder().setData(ByteString.copyFrom(buffer.flip())).build());
+    // gRPC has copied the message by the time that it returns.
+    var data = UnsafeByteOperations.unsafeWrap(buffer.flip());
+    call.onNext(PartsChunk.newBuilder().setData(data).build());
     buffer.clear();
   }
 }

@@ -2,6 +2,9 @@ package org.seqshard.synth;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.primitives.Ints;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -37,14 +40,25 @@ public final class Cohort {
           new Tag("pediatric", 0.02),
           new Tag("trial", 0.01));
 
+  private static final int CACHED_ASSEMBLIES = 64;
   private static final int BASES_A_BED_BYTE = 1000;
 
   private final CohortSpec spec;
   private final Ancestor common;
 
+  /**
+   * A sample's four files are read one soon after another. Caffeine would not admit new samples.
+   */
+  private final LoadingCache<Integer, Assembly> assemblies;
+
   public Cohort(CohortSpec spec) {
     this.spec = spec;
     this.common = new Ancestor(spec.seed(), spec);
+    this.assemblies =
+        CacheBuilder.newBuilder()
+            .maximumSize(CACHED_ASSEMBLIES)
+            .softValues()
+            .build(CacheLoader.from(n -> Assembly.of(ancestor(n), n, spec.fragmented())));
   }
 
   public CohortSpec spec() {
@@ -92,7 +106,7 @@ public final class Cohort {
         new InputFile(
             name + ".fa",
             spec.bases() + spec.bases() / FastaChunks.LINE_BASES,
-            () -> FastaChunks.open(Assembly.of(ancestor(sample), sample, spec.fragmented())));
+            () -> FastaChunks.open(assemblies.getUnchecked(sample)));
     return new SampleInput(name, tags(sample), Map.of(), fasta, tracks);
   }
 
@@ -110,7 +124,7 @@ public final class Cohort {
           case GENE -> ancestor.features.genes();
           default -> ancestor.features.peaks(spec.bases(), Dice.PEAKS.of(ancestor.seed, sample));
         };
-    Assembly assembly = Assembly.of(ancestor, sample, spec.fragmented());
+    Assembly assembly = assemblies.getUnchecked(sample);
     boolean ofGene = !track.equals(PEAK);
     String text = BedText.of(assembly, features, ofGene ? GENE : PEAK, ofGene);
     return new ByteArrayInputStream(text.getBytes(US_ASCII));

@@ -1,30 +1,27 @@
 package org.seqshard.index.bins;
 
+import static org.seqshard.formats.EightLetters.CODE_BITS;
+import static org.seqshard.formats.EightLetters.EACH_BYTE;
 import static org.seqshard.index.bins.Spelling.LOWER_CASE;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
+import org.seqshard.formats.EightLetters;
 import org.seqshard.formats.FastaReader;
 import org.seqshard.formats.FastaSink;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.wire.PackedPiece;
 
-/** Packs a FASTA file into pieces as it is read, eight letters at a time. */
+/** Packs a FASTA file into pieces as it is read, 32 letters at a time. */
 final class GenomePacker implements FastaSink {
-  private static final VarHandle EIGHT_LETTERS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
-  private static final long CODE_BITS = 3 * EACH_BYTE;
   private static final int PIECE_BYTES = 1 << 17;
 
   private final Consumer<PackedPiece> pieces;
-  private final ByteBuffer words = ByteBuffer.allocate(PIECE_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final long[] words = new long[PIECE_BYTES / Long.BYTES];
   private final PackedPiece.Builder piece = PackedPiece.newBuilder();
 
   private String header = "";
@@ -32,6 +29,7 @@ final class GenomePacker implements FastaSink {
   private long lastChange;
   private long contigStart;
   private long length;
+  private int wordCount;
   private long word;
   private int style = Spelling.FIRST_STYLE;
   private boolean inGap;
@@ -71,24 +69,24 @@ final class GenomePacker implements FastaSink {
   private int packWhileStyleHolds(byte[] letters, int from, int to) {
     long kept = inGap ? 0 : CODE_BITS;
     long zeros = EACH_BYTE * (inGap ? style : 'A' | (style & LOWER_CASE));
-    long toFourth = (long) fourthBase - 'A' - ('C' - 'A') - ('G' - 'A');
     int at = from;
-    while (at < to && at + Long.BYTES <= letters.length) {
-      long eight = (long) EIGHT_LETTERS.get(letters, at);
-      // These two bits of ASCII are 0 to 3 for A, C, G and T or U, in either case.
-      long codes = (eight >>> 1 ^ eight >>> 2) & kept;
-      long low = codes & EACH_BYTE;
-      long high = codes >>> 1 & EACH_BYTE;
-      long wrong =
-          eight ^ (zeros + low * ('C' - 'A') + high * ('G' - 'A') + (low & high) * toFourth);
-      long packed = Long.compress(codes, CODE_BITS);
-      if (wrong != 0 || to - at < Long.BYTES) {
-        int count = Math.min(Long.numberOfLeadingZeros(wrong) / Byte.SIZE, to - at);
-        append(packed >>> (2 * (Long.BYTES - count)), count);
+    for (; at < to && at + Bases.WINDOW <= letters.length; at += Bases.WINDOW) {
+      long packed = 0;
+      int count = Math.min(Bases.WINDOW, to - at);
+      for (int i = 0; i < Bases.WINDOW; i += Long.BYTES) {
+        long eight = EightLetters.at(letters, at + i);
+        long codes = EightLetters.codes(eight) & kept;
+        long wrong = eight ^ (zeros + EightLetters.pastA(codes, fourthBase));
+        packed = packed << (2 * Long.BYTES) | Long.compress(codes, CODE_BITS);
+        if (wrong != 0) {
+          count = Math.min(count, i + Long.numberOfLeadingZeros(wrong) / Byte.SIZE);
+        }
+      }
+      if (count < Bases.WINDOW) {
+        append(packed & ~(-1L >>> (2 * count)), count);
         return at + count;
       }
-      append(packed, Long.BYTES);
-      at += Long.BYTES;
+      append(packed, Bases.WINDOW);
     }
     return at;
   }
@@ -107,19 +105,19 @@ final class GenomePacker implements FastaSink {
       listed(Long.BYTES);
     }
     inGap = gap;
-    append(gap ? 0 : (letter >>> 1 ^ letter >>> 2) & 3, 1);
+    append(gap ? 0 : EightLetters.codes(letter) << (Long.SIZE - 2), 1);
   }
 
+  /** The bases are in the top bits, and the rest are zero. */
   private void append(long bases, int count) {
-    int free = Bases.WINDOW - (int) (length & (Bases.WINDOW - 1));
-    if (count < free) {
-      word = word << (2 * count) | bases;
-    } else {
-      if (!words.putLong(word << (2 * free) | bases >>> (2 * (count - free))).hasRemaining()) {
+    int filled = (int) (length & (Bases.WINDOW - 1));
+    word |= bases >>> (2 * filled);
+    if (filled + count >= Bases.WINDOW) {
+      words[wordCount++] = word;
+      word = bases << 1 << (Long.SIZE - 1 - 2 * filled);
+      if (wordCount == words.length) {
         flush();
       }
-      // Those just written will have been shifted out by the time this word is full.
-      word = bases;
     }
     length += count;
   }
@@ -138,16 +136,17 @@ final class GenomePacker implements FastaSink {
   }
 
   private void finish() {
-    int filled = (int) (length % Bases.WINDOW);
-    words.putLong(filled == 0 ? 0 : word << (2 * (Bases.WINDOW - filled)));
+    words[wordCount++] = word;
     piece.setLast(true);
     flush();
   }
 
   private void flush() {
-    pieces.accept(piece.setWords(ByteString.copyFrom(words.flip())).build());
+    var bytes = ByteBuffer.allocate(wordCount * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    bytes.asLongBuffer().put(words, 0, wordCount);
+    pieces.accept(piece.setWords(UnsafeByteOperations.unsafeWrap(bytes.array())).build());
     piece.clear();
-    words.clear();
+    wordCount = 0;
     listedBytes = 0;
   }
 }

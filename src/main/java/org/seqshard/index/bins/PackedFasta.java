@@ -1,18 +1,15 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.store.FileFormat.BYTE;
-
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.ContigNames;
-import org.seqshard.spill.ByteWriter;
 import org.seqshard.wire.PackedPiece;
 
 /** A FASTA file as a stream of {@link PackedPiece}s: a quarter of the bytes, and nothing lost. */
@@ -22,21 +19,20 @@ public final class PackedFasta {
 
   private PackedFasta() {}
 
-  /** Takes plain or gzipped text, and leaves both streams open. */
-  public static void write(InputStream fasta, String fileName, OutputStream out)
+  /** Takes plain or gzipped text, and gives the stream's bytes a piece at a time. */
+  public static void write(InputStream fasta, String fileName, Consumer<byte[]> out)
       throws IOException {
-    GenomePacker.pack(
-        fasta,
-        fileName,
-        piece -> {
-          try {
-            byte[] bytes = piece.toByteArray();
-            out.write(new ByteWriter().number(bytes.length).segment().toArray(BYTE));
-            out.write(bytes);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    GenomePacker.pack(fasta, fileName, piece -> out.accept(delimited(piece)));
+  }
+
+  private static byte[] delimited(PackedPiece piece) {
+    byte[] bytes = new byte[CodedOutputStream.computeMessageSizeNoTag(piece)];
+    try {
+      CodedOutputStream.newInstance(bytes).writeMessageNoTag(piece);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes;
   }
 
   static void read(InputStream in, String fileName, Consumer<PackedPiece> pieces)

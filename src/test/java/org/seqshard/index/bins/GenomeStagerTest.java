@@ -230,7 +230,7 @@ class GenomeStagerTest {
 
   private static byte[] packed(String fasta) throws IOException {
     var out = new ByteArrayOutputStream();
-    PackedFasta.write(new ByteArrayInputStream(fasta.getBytes(UTF_8)), "test.fa", out);
+    PackedFasta.write(new ByteArrayInputStream(fasta.getBytes(UTF_8)), "test.fa", out::writeBytes);
     return out.toByteArray();
   }
 
