@@ -27,6 +27,8 @@ Now every 256 bytes of a body have a CRC-32C, and a request checks what it reads
 
 Checksums lie in a table after the body, so that offsets stay plain. Each is combined with its block's number, so a write that lands in the wrong place fails too.
 
+Suffix runs are the exception. A seek reads hundreds of scattered cache lines, so each line carries its own hash of 32 bits. The first such hash multiplied each word and rotated the sum. It caught every single flip, but missed 29,681 of 392 million pairs of flips in a line, because a product's top bits depend on little. Mixing in the product's high half missed none.
+
 ## What was not built
 
 | option | why not |
@@ -41,12 +43,14 @@ A check comes before the use, so that no damaged size or offset is ever followed
 
 | path | second check |
 | --- | --- |
-| a merge or split | all its inputs, before the output is named in the catalog |
+| a merge, split or purge | all its inputs, before the output is named in the catalog |
 | slices of uploads, which wait for their builder | a CRC taken when they passed, compared after use |
 | temporary files of builds and joins | a running CRC, when read and when closed |
 | a listing whose client stalls | the files' times before each later batch, and all their bytes after a wait of a second |
 
 A whole check of a range's files after each load was rejected: a load of one sample would cost as much as the range. Copies and backups need nothing more, since the receiver compares the SHA-256 with the name. The sender checks too, because only it can have its file replaced.
+
+The `stat` before each reply is gone. It caught only what the checks now catch, but for a write that lands within that gap.
 
 ## The test
 

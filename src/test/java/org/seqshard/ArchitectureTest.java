@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.seqshard.store.StoredFile;
 
 class ArchitectureTest {
   /** A package may use only those before it. */
@@ -80,6 +81,18 @@ class ArchitectureTest {
   @Test
   void indexCodeKnowsNothingOfNetworks() {
     forbid(List.of("store", "index", "match"), "io.grpc..", "io.helidon..", "org.apache.ratis..");
+  }
+
+  /** A class joins this list only with a query in SilentDamageTest that reaches its reads. */
+  @Test
+  void onlyReadersThatMakeTheirOwnChecksSeeUncheckedBytes() {
+    noClasses()
+        .that()
+        .haveNameNotMatching(
+            ".*index\\.(text\\.(Part|Prefetch)|suffix\\.(Lines|Run)|regions\\.(Block|BlockCursor|Pool))")
+        .should()
+        .callMethod(StoredFile.class, "unchecked")
+        .check(SOURCE);
   }
 
   @Test

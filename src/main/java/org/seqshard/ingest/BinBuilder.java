@@ -141,7 +141,11 @@ final class BinBuilder {
 
   private List<FileRef> rebuild(List<StoredFile> existing, long index, SuffixSorter sorter) {
     var shown = new Shown(catalog.awaitIndex(index).dataset().samples());
-    return BinRangeFiles.rebuild(
-        existing, shown.samples(), shown, shown.holders(), store, sorter::add);
+    List<FileRef> files =
+        BinRangeFiles.rebuild(
+            existing, shown.samples(), shown, shown.holders(), store, sorter::add);
+    // As after a merge: damage that came after a check would get fresh checksums.
+    existing.forEach(StoredFile::checkWhole);
+    return files;
   }
 }

@@ -50,7 +50,9 @@ final class OpenRanges {
     return targets;
   }
 
-  /** To be called after reading and before replying: nothing read from a changed file is sent. */
+  /**
+   * Forgets the sets with a file that has changed or failed a check, and throws if there are any.
+   */
   void requireIntact(List<Target> targets) {
     List<Long> changed = new ArrayList<>(0);
     for (Target target : targets) {

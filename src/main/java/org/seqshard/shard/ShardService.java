@@ -81,11 +81,10 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
         return ShardReply.getDefaultInstance();
       }
       ShardReply.Builder reply = answer(request, targets, replies);
-      ranges.requireIntact(targets);
       targets.forEach(target -> reply.addRanges(target.read().getRange()));
       return reply.build();
     } catch (RuntimeException | Error e) {
-      // Damage can break a reader before the usual check is reached.
+      // A damaged file must be opened again once it has been replaced.
       ranges.requireIntact(targets);
       throw e;
     }

@@ -118,11 +118,6 @@ public final class StoredFile {
     return body;
   }
 
-  /** Unchecked. Use {@link #read}. */
-  public MemorySegment body() {
-    return body;
-  }
-
   /** The file with its frame, unchecked: whoever receives a copy verifies it. */
   public MemorySegment whole() {
     return whole;

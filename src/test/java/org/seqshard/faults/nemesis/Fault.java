@@ -7,6 +7,7 @@ public enum Fault {
   KILL(Reach.ONE),
   TERMINATE(Reach.ONE),
   KILL_WHILE_STARTING(Reach.ONE),
+  KILL_AT_A_FILE(Reach.ONE),
   PAUSE(Reach.ONE),
   PAUSE_PAST_PATIENCE(Reach.ONE),
   WIPE(Reach.ONE),
@@ -78,6 +79,7 @@ public enum Fault {
         scene.lingerUpTo(6);
         victim.kill();
       }
+      case KILL_AT_A_FILE -> Plots.killAtAFile(scene);
       case PAUSE, PAUSE_TWO -> scene.pauseVictims();
       case PAUSE_PAST_PATIENCE -> {
         victim.signal("STOP");

@@ -88,11 +88,18 @@ final class Machine {
     stop("KILL");
   }
 
+  /** Without the milliseconds that a shell takes. */
+  void killAtOnce() {
+    if (process != null && process.isAlive()) {
+      killUnlessEnded();
+    }
+  }
+
   /** For a fault after which the process may rightly have ended itself. */
   void killUnlessEnded() {
     if (process != null) {
-      note("KILL");
       process.destroyForcibly().onExit().join();
+      note("KILL");
       process = null;
     }
   }

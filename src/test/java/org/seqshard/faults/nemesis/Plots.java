@@ -1,7 +1,15 @@
 package org.seqshard.faults.nemesis;
 
+import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.nio.file.WatchEvent;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.util.List;
 import org.seqshard.client.Call;
 import org.seqshard.common.SeqshardException;
@@ -68,6 +76,35 @@ final class Plots {
     scene.cluster().startAll();
     scene.lingerUpTo(30);
     informed.forEach(machine -> machine.signal("CONT"));
+  }
+
+  /**
+   * Every step of a load, merge, split, move or clean-up begins, names or deletes a file. A kill at
+   * a random time mostly falls between such steps, and this one falls within them.
+   */
+  static void killAtAFile(Scene scene) {
+    Path files = scene.victim().folder().resolve("files");
+    try (WatchService watch = files.getFileSystem().newWatchService()) {
+      files.register(watch, scene.random().nextBoolean() ? ENTRY_CREATE : ENTRY_DELETE);
+      String last = "no file";
+      for (int left = 1 + scene.random().nextInt(40); left > 0; ) {
+        WatchKey key = watch.poll(20, SECONDS);
+        if (key == null) {
+          break;
+        }
+        for (WatchEvent<?> event : key.pollEvents()) {
+          last = event.kind() + " " + event.context();
+          left--;
+        }
+        key.reset();
+      }
+      scene.victim().killAtOnce();
+      scene.victim().note("killed at " + last);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   static void flood(Scene scene) {
