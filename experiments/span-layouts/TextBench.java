@@ -271,6 +271,9 @@ public final class TextBench {
         2000, 1, inPromoter, "promoter", 0.2, true, true);
     time("single-copy count, gene, 20% of samples", 2000, 1, inGene, "gene", 0.2, true, true);
     time("repeat count", 20, 1, motifs::repeat, "", 1, true, true);
+    time("repeat count, 20 a request", 1, 20, motifs::repeat, "", 1, true, true);
+    time("single-copy listing, 2,048 a request", 2, 2048, motifs::singleCopy, "", 1, false, true);
+    time("repeat listing, 20 a request", 1, 20, motifs::repeat, "", 1, false, true);
     time(
         "repeat count, promoter, 20% of samples",
         20, 1, motifs::repeat, "promoter", 0.2, true, true);

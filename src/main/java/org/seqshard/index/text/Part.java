@@ -1,5 +1,6 @@
 package org.seqshard.index.text;
 
+import static org.seqshard.store.FileFormat.BYTE;
 import static org.seqshard.store.FileFormat.BLOCK_BYTES;
 import static org.seqshard.store.FileFormat.LONG;
 
@@ -15,6 +16,7 @@ import org.seqshard.store.StoredFile;
 final class Part {
   static final int COLUMN_HEADER_BYTES = 16;
 
+  private static final int LINE_BYTES = 64;
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
 
   /** Whoever reads further reads in order, which the CPU foresees by itself. */
@@ -56,10 +58,7 @@ final class Part {
   /** Like the next, takes the file's bytes from one to another, both included. */
   void check(long first, long last) {
     for (int page = page(first); page <= page(last); page++) {
-      if (!Bits.get(checkedPages, page)) {
-        file.check(pageAt(page), 1);
-        Bits.flip(checkedPages, page);
-      }
+      check(page);
     }
   }
 
@@ -67,9 +66,30 @@ final class Part {
     int lastPage = Math.min(page(last), page(first) + MOST_PAGES_FETCHED - 1);
     for (int page = page(first); page <= lastPage; page++) {
       if (!Bits.get(checkedPages, page)) {
-        prefetch.add(file, pageAt(page));
+        prefetch.add(this, page);
       }
     }
+  }
+
+  void check(int page) {
+    if (!Bits.get(checkedPages, page)) {
+      file.check(pageAt(page), 1);
+      Bits.flip(checkedPages, page);
+    }
+  }
+
+  /** Loads all that checking a page will read. The result means nothing, but must be used. */
+  int touch(int page) {
+    MemorySegment body = file.unchecked();
+    long at = pageAt(page);
+    int read = file.touchChecksum(at);
+    if (at + BLOCK_BYTES <= body.byteSize()) {
+      MemorySegment bytes = body.asSlice(at, BLOCK_BYTES);
+      for (int line = 0; line < BLOCK_BYTES; line += LINE_BYTES) {
+        read += bytes.get(BYTE, line);
+      }
+    }
+    return read;
   }
 
   /** Where a stretch of checked bytes starts that reaches this checked byte. */

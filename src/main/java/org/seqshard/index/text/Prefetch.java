@@ -12,21 +12,20 @@ import org.seqshard.store.StoredFile;
  * against 270 for one that the next read depends on. Not thread-safe.
  */
 public final class Prefetch {
-  private static final int LINE_BYTES = 64;
-  private static final int CAPACITY = 64;
+  private static final int CAPACITY = 32;
 
-  private final StoredFile[] files = new StoredFile[CAPACITY];
-  private final long[] pages = new long[CAPACITY];
+  private final Part[] parts = new Part[CAPACITY];
+  private final int[] pages = new int[CAPACITY];
   private int size;
 
   /** Keeps the compiler from dropping the reads. */
   private int sum;
 
-  void add(StoredFile file, long page) {
-    if (size > 0 && pages[size - 1] == page) {
+  void add(Part part, int page) {
+    if (size > 0 && pages[size - 1] == page && parts[size - 1] == part) {
       return;
     }
-    files[size] = file;
+    parts[size] = part;
     pages[size++] = page;
     if (size == CAPACITY) {
       run();
@@ -37,16 +36,12 @@ public final class Prefetch {
   public void run() {
     int read = sum;
     for (int i = 0; i < size; i++) {
-      MemorySegment body = files[i].unchecked();
-      if (pages[i] + BLOCK_BYTES <= body.byteSize()) {
-        MemorySegment page = body.asSlice(pages[i], BLOCK_BYTES);
-        for (int line = 0; line < BLOCK_BYTES; line += LINE_BYTES) {
-          read += page.get(BYTE, line);
-        }
-        read += files[i].touchChecksum(pages[i]);
-      }
+      read += parts[i].touch(pages[i]);
     }
     sum = read;
+    for (int i = 0; i < size; i++) {
+      parts[i].check(pages[i]);
+    }
     size = 0;
   }
 }
