@@ -49,7 +49,7 @@ final class BlockVisit {
   void fetchPositions(Prefetch prefetch) {
     if (!fetchedPositions) {
       fetchedPositions = true;
-      core.fetchPositions(prefetch);
+      core.positions().fetchShifts(prefetch);
       block.lanes().fetch(prefetch);
     }
   }

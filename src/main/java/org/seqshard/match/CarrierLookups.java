@@ -1,5 +1,7 @@
 package org.seqshard.match;
 
+import org.seqshard.index.text.Positions;
+import java.util.Arrays;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Prefetch;
 import org.seqshard.index.text.Roster;
@@ -9,7 +11,7 @@ import org.seqshard.index.text.Roster;
  * cache, so many look-ups take each step together, and their misses overlap.
  */
 final class CarrierLookups {
-  private static final int BATCH = 64;
+  private static final int BATCH = 128;
 
   private final HitOutput output;
   private final Prefetch prefetch;
@@ -17,6 +19,7 @@ final class CarrierLookups {
   private final BlockVisit[] visits = new BlockVisit[BATCH];
   private final int[] events = new int[BATCH];
   private final long[] carriers = Roster.noLanes(Block.MAX_LANES);
+  private final long[] order = new long[BATCH];
   private int size;
 
   CarrierLookups(HitOutput output, Prefetch prefetch) {
@@ -41,20 +44,40 @@ final class CarrierLookups {
       visits[i].core.fetchEvents(hits[i].offset, prefetch);
     }
     prefetch.run();
-    if (findEvents()) {
-      prefetch.run();
-      fetchPositions();
-    }
+    boolean positions = findEvents();
     prefetch.run();
-    for (int i = 0; i < size; i++) {
-      if (events[i] >= 0) {
-        visits[i].core.carriers(events[i], carriers);
-        if (visits[i].keepSelected(carriers)) {
-          output.addCarriers(hits[i], visits[i], events[i], carriers);
-        }
+    if (positions) {
+      fetchPositions();
+      prefetch.run();
+      finishByRank();
+    } else {
+      for (int i = 0; i < size; i++) {
+        finish(i);
       }
     }
     size = 0;
+  }
+
+  /** Takes each block's hits in the order in which its lanes pass them, for {@link Positions}. */
+  private void finishByRank() {
+    for (int i = 0, first = 0; i < size; i++) {
+      first = visits[i] == visits[first] ? first : i;
+      int rank = events[i] >= 0 && needsPositions(i) ? visits[i].core.positions().rank(events[i]) : 0;
+      order[i] = ((long) first << Integer.SIZE | rank) * BATCH + i;
+    }
+    Arrays.sort(order, 0, size);
+    for (int i = 0; i < size; i++) {
+      finish((int) (order[i] % BATCH));
+    }
+  }
+
+  private void finish(int i) {
+    if (events[i] >= 0) {
+      visits[i].core.carriers(events[i], carriers);
+      if (visits[i].keepSelected(carriers)) {
+        output.addCarriers(hits[i], visits[i], events[i], carriers);
+      }
+    }
   }
 
   /** Returns whether any look-up needs positions. */
@@ -78,7 +101,7 @@ final class CarrierLookups {
   private void fetchPositions() {
     for (int i = 0; i < size; i++) {
       if (events[i] >= 0 && needsPositions(i)) {
-        visits[i].core.fetchPlace(events[i], prefetch);
+        visits[i].core.positions().fetchPlace(events[i], prefetch);
         visits[i].fetchPositions(prefetch);
       }
     }

@@ -1,5 +1,6 @@
 package org.seqshard.match;
 
+import org.seqshard.index.text.Positions;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Lanes;
@@ -31,15 +32,19 @@ final class Carriers {
     Lanes bins = visit.block.lanes();
     Pattern pattern = hit.matcher.pattern();
     long place = table.place(event, hit.offset);
-    boolean nearEdge = table.nearEdge(event);
+    Positions positions = table.positions();
     int listed = visit.block.roster().list(bitmap, lanes, samples);
-    size = 0;
-    for (int i = 0; i < listed; i++) {
-      int position = table.position(place, lanes[i]);
-      if (!nearEdge || reports(bins, lanes[i], position, pattern)) {
-        starts[i] = start(bins, lanes[i], flipped, position, pattern);
-        keep(i);
+    size = listed;
+    if (table.nearEdge(event)) {
+      size = 0;
+      for (int i = 0; i < listed; i++) {
+        if (reports(bins, lanes[i], positions.of(place, lanes[i]), pattern)) {
+          keep(i);
+        }
       }
+    }
+    for (int i = 0; i < size; i++) {
+      starts[i] = start(bins, lanes[i], flipped, positions.of(place, lanes[i]), pattern);
     }
   }
 

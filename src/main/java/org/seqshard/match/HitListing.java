@@ -84,12 +84,16 @@ final class HitListing {
   }
 
   private void addChroms(Lanes lanes, Carriers carriers, long[] values) {
-    int code = -1;
-    for (int i = 0, previous = -1; i < carriers.size; i++) {
-      int number = lanes.chromNumber(carriers.lanes[i]);
-      if (number != previous) {
-        previous = number;
-        code = code(lanes.chrom(carriers.lanes[i]));
+    if (lanes.shareChrom()) {
+      Arrays.fill(values, rows, rows + carriers.size, code(lanes.chrom(0)));
+      return;
+    }
+    String previous = null;
+    for (int i = 0, code = -1; i < carriers.size; i++) {
+      String chrom = lanes.chrom(carriers.lanes[i]);
+      if (!chrom.equals(previous)) {
+        previous = chrom;
+        code = code(chrom);
       }
       values[rows + i] = code;
     }

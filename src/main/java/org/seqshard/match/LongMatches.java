@@ -83,7 +83,7 @@ final class LongMatches {
     for (int word = 0; word < carriers.length; word++) {
       for (long bits = carriers[word]; bits != 0; bits &= bits - 1) {
         int lane = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        int position = table.position(place, lane) - pattern.probeOffset();
+        int position = table.positions().of(place, lane) - pattern.probeOffset();
         if (Carriers.reports(visit.block.lanes(), lane, position, pattern)) {
           open.add(new Open(probeHit, lane, position));
         }

@@ -18,6 +18,9 @@ public final class Lanes {
   private final Packed gaps;
   private final Names names;
 
+  /** For each lane that has been asked for, one more than where its position 0 lies. */
+  private final long[] origins;
+
   Lanes(int key, Part part, int firstColumn) {
     this.key = key;
     ordinals = part.column(firstColumn);
@@ -29,6 +32,7 @@ public final class Lanes {
     gapEnds = part.column(firstColumn + 6);
     gaps = part.column(firstColumn + 7);
     names = new Names(part, firstColumn + 8);
+    origins = new long[starts.size()];
   }
 
   /** Asks for what a row needs. */
@@ -54,18 +58,21 @@ public final class Lanes {
     return flipped.isConstant() ? -flipped.get(0) : flipped.word(word);
   }
 
-  /** The same for lanes whose {@link #chrom} is the same. */
-  public int chromNumber(int lane) {
-    return chroms.getInt(lane);
+  /** Whether all lanes have the same {@link #chrom}, as they do in finished assemblies. */
+  public boolean shareChrom() {
+    return chroms.isConstant();
   }
 
   public String chrom(int lane) {
-    return names.get(chromNumber(lane));
+    return names.get(chroms.getInt(lane));
   }
 
   /** The forward-strand start of the stretch of this length at a position. */
   public long chromStart(int lane, boolean isFlipped, int position, int length) {
-    return isFlipped ? textEnd(lane) - position - length : textStart(lane) + position;
+    if (origins[lane] == 0) {
+      origins[lane] = 1 + (isFlipped ? textEnd(lane) : textStart(lane));
+    }
+    return origins[lane] - 1 + (isFlipped ? -position - length : position);
   }
 
   /**

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SpanTable {
   static final int CARRIER_COLUMNS = 4;
-  static final int COLUMNS = CARRIER_COLUMNS + 5;
+  static final int COLUMNS = CARRIER_COLUMNS + Positions.COLUMNS;
   static final int EDGE = 1;
   static final int WHOLE = 2;
   static final int FLAG_BITS = 2;
@@ -138,31 +138,9 @@ public final class SpanTable {
     return (events.get(event) & EDGE) != 0;
   }
 
-  public void fetchPlace(int event, Prefetch prefetch) {
-    positions().usual.fetch(event, prefetch);
-    positions().ranks.fetch(event, prefetch);
-  }
-
-  public void fetchPositions(Prefetch prefetch) {
-    positions().shiftEnds.fetchAll(prefetch);
-    positions().shiftRanks.fetchAll(prefetch);
-    positions().shifts.fetchAll(prefetch);
-  }
-
-  /** An offset's rank and usual position, packed for {@link #position}. */
+  /** An offset in an event's segment, as {@link Positions#of} takes it. */
   public long place(int event, int offset) {
-    Positions columns = positions();
-    int usual = columns.usual.getInt(event) + offset - offset(event);
-    return columns.ranks.get(event) << Integer.SIZE | Integer.toUnsignedLong(usual);
-  }
-
-  /** Where a carrier has the offset of a {@link #place}. */
-  public int position(long place, int lane) {
-    Positions columns = positions();
-    int from = columns.shiftEnds.listStart(lane);
-    int to = columns.shiftEnds.getInt(lane);
-    int shift = columns.shiftRanks.floor(from + 1, to, place >>> Integer.SIZE);
-    return (int) place + columns.shifts.getInt(shift);
+    return positions().place(event, offset - offset(event));
   }
 
   /** Adds each lane's spans, in dictionary order, to its list. Lanes without a list are skipped. */
@@ -188,7 +166,7 @@ public final class SpanTable {
           LongArrayList spans = spansByLane[lane];
           if (Bits.get(inSpan, lane) && spans != null) {
             int start = offset(openedAt[lane]);
-            int position = position(place(openedAt[lane], start), lane);
+            int position = positions().of(place(openedAt[lane], start), lane);
             spans.add(Span.of(position, start, offset(event) - start));
           }
           openedAt[lane] = event;
@@ -199,20 +177,10 @@ public final class SpanTable {
     }
   }
 
-  private Positions positions() {
+  public Positions positions() {
     if (positions == null) {
-      int first = firstColumn + CARRIER_COLUMNS;
-      positions =
-          new Positions(
-              part.column(first),
-              part.column(first + 1),
-              part.column(first + 2),
-              part.column(first + 3),
-              part.column(first + 4));
+      positions = new Positions(part, firstColumn + CARRIER_COLUMNS);
     }
     return positions;
   }
-
-  private record Positions(
-      Packed usual, Packed ranks, Packed shiftEnds, Packed shiftRanks, Packed shifts) {}
 }
