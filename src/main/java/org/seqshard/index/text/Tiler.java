@@ -16,6 +16,9 @@ final class Tiler {
   /** A span longer than a variant's piece shows where the bin runs along older text. */
   private static final int BACKBONE_STARTS = 2 * Bases.WINDOW;
 
+  /** See {@link #strays}. */
+  private static final int STRAY_STARTS = 4 * Bases.WINDOW;
+
   private final int key;
   private final GrowingDictionary dictionary;
   private final NewText newText;
@@ -28,6 +31,9 @@ final class Tiler {
 
   /** Offset less position on the backbone: where the text resumes after a substitution. */
   private int diagonal;
+
+  /** The position at which the bin last left the backbone. */
+  private int backboneEnd;
 
   private int matchOffset;
 
@@ -47,6 +53,7 @@ final class Tiler {
     int[] gaps = flipped ? Packing.mirror(bin.gaps(), length) : bin.gaps().clone();
     dictionary.index();
     diagonal = 0;
+    backboneEnd = -STRAY_STARTS;
     for (int gap = 0; gap <= gaps.length; gap += 2) {
       runEnd = gap < gaps.length ? gaps[gap] : length;
       tileRun(gap == 0 ? 0 : gaps[gap - 1]);
@@ -94,13 +101,24 @@ final class Tiler {
     for (int tried = 0; entry != 0 && tried < MAX_ENTRIES_TRIED; tried++) {
       int offset = dictionary.offset(entry);
       int starts = offset == matchOffset ? 0 : matchingStarts(position, window, offset);
-      if (starts > best) {
+      if (starts > best && !strays(position, offset, starts)) {
         best = starts;
         matchOffset = offset;
       }
       entry = dictionary.nextEntry(entry);
     }
     return best;
+  }
+
+  /**
+   * Whether a match is a brief visit to a far part of the backbone, as when a variant makes one
+   * copy of a repeat like another. Marks could then no longer decide that part for any sample.
+   */
+  private boolean strays(int position, int offset, int starts) {
+    return starts < Math.min(STRAY_STARTS, runEnd - position)
+        && position - backboneEnd < STRAY_STARTS
+        && Math.abs(offset - position - diagonal) > STRAY_STARTS
+        && dictionary.freeRun(offset, STRAY_STARTS) == STRAY_STARTS;
   }
 
   private int matchingStarts(int position, long window, int offset) {
@@ -131,6 +149,7 @@ final class Tiler {
     addSpans(position, offset, starts);
     if (starts > BACKBONE_STARTS) {
       diagonal = offset - position;
+      backboneEnd = position + starts;
     }
   }
 
