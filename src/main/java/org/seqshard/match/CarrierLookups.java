@@ -1,8 +1,8 @@
 package org.seqshard.match;
 
-import org.seqshard.index.text.Positions;
 import java.util.Arrays;
 import org.seqshard.index.text.Block;
+import org.seqshard.index.text.Positions;
 import org.seqshard.index.text.Prefetch;
 import org.seqshard.index.text.Roster;
 
@@ -62,7 +62,8 @@ final class CarrierLookups {
   private void finishByRank() {
     for (int i = 0, first = 0; i < size; i++) {
       first = visits[i] == visits[first] ? first : i;
-      int rank = events[i] >= 0 && needsPositions(i) ? visits[i].core.positions().rank(events[i]) : 0;
+      int rank =
+          events[i] >= 0 && needsPositions(i) ? visits[i].core.positions().rank(events[i]) : 0;
       order[i] = ((long) first << Integer.SIZE | rank) * BATCH + i;
     }
     Arrays.sort(order, 0, size);

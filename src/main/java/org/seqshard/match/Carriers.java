@@ -1,9 +1,9 @@
 package org.seqshard.match;
 
-import org.seqshard.index.text.Positions;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Lanes;
+import org.seqshard.index.text.Positions;
 import org.seqshard.index.text.SpanTable;
 
 /** The lanes of one block that have a hit on one strand, and where. A scan reuses one instance. */

@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BigIntVector;
@@ -31,6 +32,8 @@ import org.seqshard.table.RowBatch;
 
 /** An Arrow IPC stream, one record batch for each batch of rows. */
 final class ArrowWriter implements BatchWriter {
+  private static final Function<List<String>, byte[][]> UTF8 = ArrowWriter::utf8;
+
   /**
    * Readers take a stream that stops between messages for a whole one, so a failed stream stops
    * inside a message: a continuation mark, a length of 8, and 1 byte.
@@ -77,15 +80,21 @@ final class ArrowWriter implements BatchWriter {
     };
   }
 
+  private static byte[][] utf8(List<String> texts) {
+    return texts.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
+  }
+
   @Override
   public void write(RowBatch batch) throws IOException {
     for (int i = 0; i < batch.columns().size(); i++) {
       FieldVector vector = vectors.getVector(i);
       Column column = batch.columns().get(i);
       vector.reset();
+      byte[][] texts =
+          column instanceof Column.Coded coded ? coded.table().encoded(UTF8) : new byte[0][];
       for (int row = 0; row < batch.rows(); row++) {
         if (column instanceof Column.Coded coded && coded.codes()[row] >= 0) {
-          ((VarCharVector) vector).setSafe(row, coded.table().utf8(coded.codes()[row]));
+          ((VarCharVector) vector).setSafe(row, texts[coded.codes()[row]]);
         } else {
           set(vector, row, column.get(row));
         }

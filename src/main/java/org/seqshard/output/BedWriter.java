@@ -55,12 +55,7 @@ final class BedWriter implements BatchWriter {
   }
 
   private void writePlace(String chrom, long start, long end) throws IOException {
-    out.add(Dialect.TSV.escape(chrom));
-    out.add(TAB);
-    out.addNumber(start);
-    out.add(TAB);
-    out.addNumber(end);
-    out.add(TAB);
+    out.add(Dialect.TSV.escape(chrom) + '\t' + start + '\t' + end + '\t');
   }
 
   private static @Nullable Object value(List<Column> columns, int column, int row) {

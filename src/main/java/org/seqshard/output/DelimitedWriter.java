@@ -7,33 +7,60 @@ import org.seqshard.table.Column;
 import org.seqshard.table.Heading;
 import org.seqshard.table.RowBatch;
 
-/** TSV or CSV with a header line. A null is an empty cell. */
+/**
+ * TSV or CSV with a header line. A null is an empty cell.
+ *
+ * <p>Rows are first laid out at a fixed width, a column at a time, and then closed up. Written
+ * directly, each cell's place would wait for the reads of the cell before it.
+ */
 final class DelimitedWriter implements BatchWriter {
+  private static final int ROWS_AT_ONCE = 256;
+
+  /** Rows that would take more are halved, so that one long text does not widen many. */
+  private static final int MOST_SNIPPETS = 1 << 13;
+
   private final TextBuffer out;
-  private final CellWriter[] cells;
-  private final byte[] afterCell;
+  private final CellTable.Style[] styles;
+  private long[] snippets = {};
 
   DelimitedWriter(List<Heading> headings, Dialect dialect, OutputStream stream) throws IOException {
-    out = new TextBuffer(stream);
-    cells = new CellWriter[headings.size()];
-    afterCell = new byte[cells.length];
-    for (int i = 0; i < cells.length; i++) {
-      cells[i] = new CellWriter(dialect, out);
-      afterCell[i] = i + 1 < cells.length ? dialect.separator : (byte) '\n';
+    this.out = new TextBuffer(stream);
+    this.styles = new CellTable.Style[headings.size()];
+    for (int i = 0; i < headings.size(); i++) {
+      styles[i] =
+          new CellTable.Style(dialect, i + 1 < styles.length ? dialect.separator : (byte) '\n');
       out.add(dialect.escape(headings.get(i).name()));
-      out.add(afterCell[i]);
+      out.add(styles[i].after());
     }
   }
 
   @Override
   public void write(RowBatch batch) throws IOException {
-    Column[] columns = batch.columns().toArray(Column[]::new);
-    for (int row = 0; row < batch.rows(); row++) {
-      for (int i = 0; i < columns.length; i++) {
-        cells[i].write(columns[i], row);
-        out.add(afterCell[i]);
-      }
+    for (int from = 0; from < batch.rows(); from += ROWS_AT_ONCE) {
+      write(batch.columns(), from, Math.min(batch.rows(), from + ROWS_AT_ONCE));
     }
+  }
+
+  private void write(List<Column> columns, int from, int to) throws IOException {
+    var cells = new Cells[columns.size()];
+    int width = 0;
+    for (int column = 0; column < cells.length; column++) {
+      cells[column] = Cells.of(columns.get(column), from, to, styles[column]);
+      width += cells[column].width();
+    }
+    int rows = to - from;
+    if (rows > 1 && width > MOST_SNIPPETS / rows) {
+      write(columns, from, from + rows / 2);
+      write(columns, from + rows / 2, to);
+      return;
+    }
+    if (snippets.length < rows * width) {
+      snippets = new long[rows * width];
+    }
+    for (int column = 0, first = 0; column < cells.length; first += cells[column++].width()) {
+      cells[column].put(snippets, first, width);
+    }
+    out.addSnippets(snippets, rows * width);
   }
 
   @Override

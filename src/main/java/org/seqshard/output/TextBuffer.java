@@ -11,10 +11,8 @@ import java.nio.charset.StandardCharsets;
 final class TextBuffer {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ZEROS = 0x3030303030303030L;
   private static final int FIRST_BYTES = 1 << 12;
-  private static final int MOST_BYTES = 1 << 16;
-  private static final int EIGHT_DIGITS = 100_000_000;
+  private static final int MOST_BYTES = 1 << 18;
 
   private final OutputStream out;
   private byte[] bytes = new byte[FIRST_BYTES];
@@ -29,60 +27,33 @@ final class TextBuffer {
     bytes[size++] = b;
   }
 
-  void add(byte[] text) throws IOException {
-    reserve(text.length);
-    if (text.length == 1) {
-      bytes[size++] = text[0];
-    } else if (text.length <= bytes.length) {
-      System.arraycopy(text, 0, bytes, size, text.length);
-      size += text.length;
-    } else {
-      out.write(text);
-    }
-  }
-
   void add(String text) throws IOException {
-    add(text.getBytes(StandardCharsets.UTF_8));
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    reserve(utf8.length);
+    System.arraycopy(utf8, 0, bytes, size, utf8.length);
+    size += utf8.length;
   }
 
-  void addNumber(long number) throws IOException {
-    reserve(2 * Long.BYTES);
-    if (number < 0 || number >= (long) EIGHT_DIGITS * EIGHT_DIGITS) {
-      add(Long.toString(number));
-    } else if (number < 10) {
-      bytes[size++] = (byte) ('0' + number);
-    } else if (number < EIGHT_DIGITS) {
-      addTrimmed(digits(number));
-    } else {
-      addTrimmed(digits(number / EIGHT_DIGITS));
-      WORDS.set(bytes, size, digits(number % EIGHT_DIGITS) | ZEROS);
-      size += Long.BYTES;
+  /** Adds the first so many {@link Snippets}. */
+  void addSnippets(long[] snippets, int count) throws IOException {
+    reserve(count * Snippets.BYTES + 1);
+    byte[] target = bytes;
+    int end = size;
+    for (int i = 0; i < count; i++) {
+      long snippet = snippets[i];
+      WORDS.set(target, end, snippet);
+      end += Snippets.bytes(snippet);
     }
-  }
-
-  private void addTrimmed(long digits) {
-    int zeros = Long.numberOfTrailingZeros(digits) / Byte.SIZE;
-    WORDS.set(bytes, size, (digits | ZEROS) >>> (zeros * Byte.SIZE));
-    size += Long.BYTES - zeros;
-  }
-
-  /**
-   * Eight decimal digits, one a byte, the leading one lowest. Each step divides all lanes of the
-   * word at once, by 100 and then by 10, through a multiplication and a shift.
-   */
-  private static long digits(long number) {
-    long fours = (number / 10_000) | (number % 10_000) << 32;
-    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
-    long twos = hundreds | (fours - 100 * hundreds) << 16;
-    long tens = ((twos * 103) >>> 10) & 0x000f000f000f000fL;
-    return tens | (twos - 10 * tens) << 8;
+    size = end;
   }
 
   private void reserve(int wanted) throws IOException {
     if (size + wanted > bytes.length) {
       drain();
       // Most results are small, and should not pay for clearing a large buffer.
-      bytes = bytes.length < MOST_BYTES ? new byte[4 * bytes.length] : bytes;
+      if (bytes.length < Math.max(wanted, MOST_BYTES)) {
+        bytes = new byte[Math.max(wanted, Math.min(MOST_BYTES, 4 * bytes.length))];
+      }
     }
   }
 

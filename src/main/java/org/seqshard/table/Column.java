@@ -17,7 +17,7 @@ public sealed interface Column {
     }
   }
 
-  /** Text by its number in a table; a negative code is null. */
+  /** Text by its number in a table; code -1 is null. */
   record Coded(int[] codes, TextTable table) implements Column {
     /** The first rows of a column of numbers, as the texts that they stand for. */
     public static Coded of(long[] numbers, int rows, TextTable table) {

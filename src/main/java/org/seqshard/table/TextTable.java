@@ -1,17 +1,17 @@
 package org.seqshard.table;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Strings by number, shared by many rows and batches so that each is encoded once. Thread-safe. */
 public final class TextTable {
   private final List<String> texts;
-  private final AtomicReferenceArray<byte[]> encoded;
+  private final Map<Object, Object> byEncoding = new ConcurrentHashMap<>(1);
 
   public TextTable(List<String> texts) {
     this.texts = List.copyOf(texts);
-    this.encoded = new AtomicReferenceArray<>(texts.size());
   }
 
   public List<String> texts() {
@@ -22,13 +22,9 @@ public final class TextTable {
     return texts.get(code);
   }
 
-  /** The text in UTF-8. The caller must not change the array. */
-  public byte[] utf8(int code) {
-    byte[] bytes = encoded.getAcquire(code);
-    if (bytes == null) {
-      bytes = texts.get(code).getBytes(StandardCharsets.UTF_8);
-      encoded.setRelease(code, bytes);
-    }
-    return bytes;
+  /** All the texts in some other form, which the table keeps for later calls with an equal one. */
+  @SuppressWarnings("unchecked") // Each value was made by its key.
+  public <T> T encoded(Function<? super List<String>, T> encoding) {
+    return (T) byEncoding.computeIfAbsent(encoding, _ -> encoding.apply(texts));
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.Test;
@@ -93,16 +94,43 @@ class OutputFormatTest {
   @Test
   void integersOfEverySizeAreExact() throws IOException {
     var random = new SplittableRandom(1);
-    long[] values =
+    long[] mixed =
         LongStream.concat(
                 LongStream.iterate(1, p -> 10 * p).limit(19).flatMap(p -> LongStream.of(p - 1, p)),
                 random.longs(50_000).map(n -> n >> random.nextInt(64)))
+            .toArray();
+    // The greatest of its neighbours decides how a number is written.
+    long[] values =
+        Stream.of(
+                Arrays.stream(mixed),
+                Arrays.stream(mixed).sorted(),
+                Arrays.stream(mixed).filter(n -> n >= 0 && n < 1L << 49),
+                Arrays.stream(mixed).filter(n -> n >= 0 && n < 1L << 26))
+            .flatMapToLong(numbers -> numbers)
             .toArray();
     var batch = new RowBatch(values.length, List.of(new Column.Longs(values)));
 
     assertEquals(
         Arrays.stream(values).mapToObj(Long::toString).toList(),
         text(OutputFormat.TSV, EVERY_TYPE.subList(0, 1), batch).lines().skip(1).toList());
+  }
+
+  @Test
+  void longTextsAmongShortOnesAreWrittenWhole() throws IOException {
+    var random = new SplittableRandom(2);
+    List<String> texts = Stream.of(1, 6, 7, 13, 40, 300_000).map("é"::repeat).toList();
+    int[] codes = random.ints(1000, -1, texts.size() - 1).toArray();
+    codes[700] = texts.size() - 1;
+    var column = new Column.Coded(codes, new TextTable(texts));
+    var heading = new Heading("text", ColumnType.TEXT);
+    var batch = new RowBatch(codes.length, List.of(column, column));
+
+    assertEquals(
+        Arrays.stream(codes)
+            .mapToObj(c -> c < 0 ? "" : texts.get(c))
+            .map(t -> t + "\t" + t)
+            .toList(),
+        text(OutputFormat.TSV, List.of(heading, heading), batch).lines().skip(1).toList());
   }
 
   @Test

@@ -1,7 +1,7 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.BYTE;
 import static org.seqshard.store.FileFormat.BLOCK_BYTES;
+import static org.seqshard.store.FileFormat.BYTE;
 import static org.seqshard.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;

@@ -1,11 +1,5 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.BLOCK_BYTES;
-import static org.seqshard.store.FileFormat.BYTE;
-
-import java.lang.foreign.MemorySegment;
-import org.seqshard.store.StoredFile;
-
 /**
  * Brings pages of mapped files, with their checksums, into the CPU's cache many at a time. Java has
  * no prefetch instruction, but in a tight loop of independent reads a miss was measured at 20 ns,
