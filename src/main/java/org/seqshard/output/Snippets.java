@@ -54,7 +54,7 @@ final class Snippets {
   /** The snippet of the digits from one place up to another. */
   private static long middle(long digits, int from, int to) {
     long text = (digits | ZEROS) >>> (from * Byte.SIZE);
-    return text & ~(-1L << COUNT_SHIFT) | (long) (to - from) << COUNT_SHIFT;
+    return (text & ~(-1L << COUNT_SHIFT)) | (long) (to - from) << COUNT_SHIFT;
   }
 
   /**

@@ -32,9 +32,6 @@ final class Tiler {
   /** Offset less position on the backbone: where the text resumes after a substitution. */
   private int diagonal;
 
-  /** The position at which the bin last left the backbone. */
-  private int backboneEnd;
-
   private int matchOffset;
 
   Tiler(int key, GrowingDictionary dictionary, NewText newText) {
@@ -53,7 +50,6 @@ final class Tiler {
     int[] gaps = flipped ? Packing.mirror(bin.gaps(), length) : bin.gaps().clone();
     dictionary.index();
     diagonal = 0;
-    backboneEnd = -STRAY_STARTS;
     for (int gap = 0; gap <= gaps.length; gap += 2) {
       runEnd = gap < gaps.length ? gaps[gap] : length;
       tileRun(gap == 0 ? 0 : gaps[gap - 1]);
@@ -111,12 +107,11 @@ final class Tiler {
   }
 
   /**
-   * Whether a match is a brief visit to a far part of the backbone, as when a variant makes one
-   * copy of a repeat like another. Marks could then no longer decide that part for any sample.
+   * Whether a match is a brief visit to a far part of a long piece, as when two copies of a repeat
+   * share a window. Marks could then no longer decide that part for any sample.
    */
   private boolean strays(int position, int offset, int starts) {
     return starts < Math.min(STRAY_STARTS, runEnd - position)
-        && position - backboneEnd < STRAY_STARTS
         && Math.abs(offset - position - diagonal) > STRAY_STARTS
         && dictionary.freeRun(offset, STRAY_STARTS) == STRAY_STARTS;
   }
@@ -149,7 +144,6 @@ final class Tiler {
     addSpans(position, offset, starts);
     if (starts > BACKBONE_STARTS) {
       diagonal = offset - position;
-      backboneEnd = position + starts;
     }
   }
 
