@@ -94,7 +94,8 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     keeper = new Keeper(name, history, voter, roster, regrouping);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
-    peerService = new PeerService(history, follower, watch, joins, voter, roster, applier);
+    peerService =
+        new PeerService(history, follower, watch, submitter, joins, voter, roster, applier);
   }
 
   private static ThreadFactory threads(String name) {

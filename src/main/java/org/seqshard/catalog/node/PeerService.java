@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.lease.Timeline;
 import org.seqshard.catalog.voters.Roster;
@@ -20,13 +21,14 @@ import org.seqshard.net.Calls;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.ChangesReply;
 import org.seqshard.wire.ChangesRequest;
+import org.seqshard.wire.ForwardRequest;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.JoinRequest;
 import org.seqshard.wire.Receipt;
 import org.seqshard.wire.RelayReply;
 
-/** Answers other nodes' glances, their requests for changes and their joins. */
+/** Answers other nodes' glances and their requests for changes, and passes on their commands. */
 final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
   /** Hundreds of new nodes may want a whole image from their one seed at once. */
   private static final long MAX_SENDING_BYTES = 32 << 20;
@@ -37,6 +39,7 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
   private final History history;
   private final Follower follower;
   private final Watch watch;
+  private final Submitter submitter;
   private final JoinBatches joins;
   private final Voter voter;
   private final Roster roster;
@@ -49,6 +52,7 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
       History history,
       Follower follower,
       Watch watch,
+      Submitter submitter,
       JoinBatches joins,
       Voter voter,
       Roster roster,
@@ -56,6 +60,7 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
     this.history = history;
     this.follower = follower;
     this.watch = watch;
+    this.submitter = submitter;
     this.joins = joins;
     this.voter = voter;
     this.roster = roster;
@@ -117,14 +122,18 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
   @Override
   public void join(JoinRequest request, StreamObserver<Receipt> reply) {
-    Calls.answerWhen(
-        reply,
-        completedFuture(request)
-            .thenCompose(
-                _ -> {
-                  requireCluster(request.getCluster());
-                  return joins.add(request.getJoin());
-                }));
+    passOn(request.getCluster(), reply, () -> joins.add(request.getJoin()));
+  }
+
+  @Override
+  public void forward(ForwardRequest request, StreamObserver<Receipt> reply) {
+    passOn(request.getCluster(), reply, () -> submitter.forward(request.getCommand()));
+  }
+
+  private void passOn(
+      long cluster, StreamObserver<Receipt> reply, Supplier<CompletableFuture<Receipt>> send) {
+    var checked = completedFuture(cluster).thenAccept(this::requireCluster);
+    Calls.answerWhen(reply, checked.thenCompose(_ -> send.get()));
   }
 
   @Override

@@ -32,15 +32,21 @@ final class Relays {
     this.random = random;
   }
 
-  /** Those to ask now, or none if this node is to call the voters itself. */
+  /** As {@link #current}, and from now on they owe this node news. */
   synchronized List<String> ask(CatalogState state, Predicate<String> isUp) {
+    List<String> relays = current(state, isUp);
+    waitingSinceNanos = waiting ? waitingSinceNanos : clock.getAsLong();
+    waiting = !relays.isEmpty();
+    return relays;
+  }
+
+  /** None if this node is to call the voters itself. */
+  synchronized List<String> current(CatalogState state, Predicate<String> isUp) {
     long now = clock.getAsLong();
     own = squads.ownRelays(state, isUp);
-    waitingSinceNanos = waiting ? waitingSinceNanos : now;
-    waiting = !own.isEmpty();
     List<String> relays = new ArrayList<>(own);
     Pace pace = Pace.of(state);
-    if (waiting && now - waitingSinceNanos > pace.renewalNanos() * 3 / 4) {
+    if (waiting && !own.isEmpty() && now - waitingSinceNanos > pace.renewalNanos() * 3 / 4) {
       long trust = (pace.leaseNanos() / 2) << Math.min(fruitlessSpares, MAX_DOUBLINGS);
       if (spare == null || now - spareTrustedNanos > trust) {
         List<String> others = new ArrayList<>(squads.callersOfVoters(state, isUp));

@@ -20,6 +20,7 @@ import org.seqshard.net.Peers;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogVoterGrpc;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.ForwardRequest;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.JoinRequest;
 import org.seqshard.wire.Receipt;
@@ -101,11 +102,15 @@ final class Submitter {
     var backoff = new Backoff();
     while (true) {
       String trouble = "";
-      for (String target : targets()) {
+      List<String> relays = watch.relays(history.current());
+      for (String target : relays.isEmpty() ? voters() : relays) {
         Duration timeout = backoff.timeout().plusMillis(transferMillis);
-        var stub = CatalogVoterGrpc.newStub(peers.channel(target)).withDeadlineAfter(timeout);
         try {
-          return fetched(target, Calls.ask(target, reply -> stub.submit(command, reply)));
+          return fetched(
+              target,
+              relays.isEmpty()
+                  ? askVoter(target, command, timeout)
+                  : askRelay(target, command, timeout));
         } catch (SeqshardException e) {
           trouble = e.getMessage();
         }
@@ -118,6 +123,32 @@ final class Submitter {
     }
   }
 
+  private CompletableFuture<Receipt> askVoter(String voter, Command command, Duration timeout) {
+    var stub = CatalogVoterGrpc.newStub(peers.channel(voter)).withDeadlineAfter(timeout);
+    return Calls.ask(voter, reply -> stub.submit(command, reply));
+  }
+
+  /**
+   * After a load every node may have a command, and the leader would make a handshake with each.
+   */
+  private CompletableFuture<Receipt> askRelay(String relay, Command command, Duration timeout) {
+    var request = ForwardRequest.newBuilder().setCluster(history.cluster()).setCommand(command);
+    var stub = CatalogPeerGrpc.newStub(peers.channel(relay)).withDeadlineAfter(timeout);
+    return Calls.ask(relay, reply -> stub.forward(request.build(), reply));
+  }
+
+  /** One try with another node's command, whose result that node will fetch from this one. */
+  CompletableFuture<Receipt> forward(Command command) {
+    String leader = watch.hearing().leader().orElse(history.current().voters().getFirst());
+    return askVoter(leader, command, PATIENCE)
+        .thenApply(
+            receipt -> {
+              follower.heard(leader, receipt.getIndex());
+              watch.hurryTo(receipt.getIndex());
+              return receipt;
+            });
+  }
+
   /**
    * Hands a join to a node that this one is in touch with anyway, to be sent with others. False if
    * this node is to send it itself, and throws if its relays did not get it through.
@@ -125,8 +156,7 @@ final class Submitter {
   boolean handOver(JoinNode join) {
     CatalogState state = history.current();
     boolean member = state.nodes().containsKey(join.getNode().getName());
-    List<String> helpers =
-        member ? watch.relaysToAsk(state) : follower.lastSource().stream().toList();
+    List<String> helpers = member ? watch.relays(state) : follower.lastSource().stream().toList();
     var request = JoinRequest.newBuilder().setCluster(history.cluster()).setJoin(join).build();
     for (String helper : helpers) {
       var stub = CatalogPeerGrpc.newStub(peers.channel(helper)).withDeadlineAfter(JOIN_TIMEOUT);
@@ -150,7 +180,7 @@ final class Submitter {
   }
 
   /** The last known leader first. A voter that is down would only cost a timeout. */
-  private List<String> targets() {
+  private List<String> voters() {
     CatalogState state = history.current();
     Predicate<String> up = node -> watch.hearing().isUp(node, state);
     List<String> all =

@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
 import org.seqshard.catalog.lease.Moment;
@@ -128,9 +129,13 @@ final class Watch {
   }
 
   /** Empty if this node is to call the voters itself. */
-  List<String> relaysToAsk(CatalogState state) {
-    // After a restart of everything, relays that are about to join are still taken for down.
-    return relays.ask(state, node -> !joined || hearing.isUp(node, state));
+  List<String> relays(CatalogState state) {
+    return relays.current(state, mayRelay(state));
+  }
+
+  /** After a restart of everything, relays that are about to join are still taken for down. */
+  private Predicate<String> mayRelay(CatalogState state) {
+    return node -> !joined || hearing.isUp(node, state);
   }
 
   private void round() {
@@ -141,7 +146,7 @@ final class Watch {
     }
     Map<Long, Absentees> known = hearing.reports().absentees(state, roundNanos);
     GlanceRequest request = request(state, known.keySet());
-    List<String> through = relaysToAsk(state);
+    List<String> through = relays.ask(state, mayRelay(state));
     if (through.isEmpty()) {
       Set<String> voters = new HashSet<>(state.voters());
       voters.addAll(pins.voters());

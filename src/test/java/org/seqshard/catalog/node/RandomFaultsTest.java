@@ -29,11 +29,13 @@ import org.seqshard.wire.Command;
 
 /**
  * Seeded faults while every node reads, and submits enough commands to make Ratis snapshot and
- * purge its log. For a long run, set -Dcatalog.seeds and -Dcatalog.faults.
+ * purge its log. For a long run, set -Dcatalog.seeds and -Dcatalog.faults; -Dcatalog.nodes=13
+ * brings in relays.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class RandomFaultsTest {
   private static final int FAULTS = Integer.getInteger("catalog.faults", 3);
+  private static final int LEAST_NODES = Integer.getInteger("catalog.nodes", 3);
 
   private final AtomicLong newestSeen = new AtomicLong();
   private final Queue<String> violations = new ConcurrentLinkedQueue<>();
@@ -48,7 +50,7 @@ class RandomFaultsTest {
   @MethodSource("seeds")
   void noReadGoesBackAndAllNodesEndAlike(int seed, @TempDir Path root) throws IOException {
     var random = new Random(seed);
-    try (var nodes = new Nodes(root, 3 + seed % 4)) {
+    try (var nodes = new Nodes(root, LEAST_NODES + seed % 4)) {
       try (var clients = Executors.newCachedThreadPool()) {
         for (int node : nodes.all()) {
           clients.execute(() -> repeat(5_000_000, () -> read(nodes, node)));
