@@ -15,10 +15,20 @@ import org.seqshard.wire.Field;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 
-/** A scan of matches, run for a few thousand motifs at a time so that no step holds much. */
+/**
+ * A scan of matches, run for thousands of motifs at a time: they share reads, yet no step holds
+ * much.
+ */
 final class MatchRows implements RowSource {
   /** The most groups that one request's motifs may make. */
   private static final int MAX_GROUPS = 1 << 18;
+
+  private static final int MAX_LETTERS = 1 << 21;
+
+  /** A request's look-ups grow with its cost, so a dearer one than this is cut down. */
+  private static final double MAX_NANOS = 1e9;
+
+  private static final int DEAR_MOTIFS = 2048;
 
   /** Motifs with too many candidates are tried again in this many parts, to isolate the repeats. */
   private static final int OVERFLOW_PARTS = 8;
@@ -51,8 +61,10 @@ final class MatchRows implements RowSource {
             };
       }
     }
-    int motifs = Math.clamp(MAX_GROUPS / Math.max(1, groups), 1, Candidate.MAX_MOTIFS);
-    return Lists.partition(scan.getLeft().getMatches().getMotifsList(), motifs);
+    List<String> motifs = scan.getLeft().getMatches().getMotifsList();
+    int longest = motifs.stream().mapToInt(String::length).max().orElse(1);
+    long most = Math.min(MAX_GROUPS / Math.max(1, groups), MAX_LETTERS / longest);
+    return Lists.partition(motifs, Math.clamp(most, 1, Candidate.MAX_MOTIFS));
   }
 
   static boolean groupsByMotif(Scan scan) {
@@ -84,6 +96,11 @@ final class MatchRows implements RowSource {
     List<List<String>> byChoice = plan.byChoice();
     if (byChoice.size() > 1) {
       waiting.addAll(byChoice);
+      return;
+    }
+    if (motifs.size() > DEAR_MOTIFS
+        && (plan.seeks() ? plan.seekNanos() : plan.scanNanos()) > MAX_NANOS) {
+      waiting.addAll(Lists.partition(motifs, DEAR_MOTIFS));
       return;
     }
     Optional<RowSource> sought = plan.seeks() ? runner.matchesBySeek(scan, plan) : Optional.empty();

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.dna.Probe;
 import org.seqshard.wire.SeekWork;
 import org.seqshard.wire.ShardReply;
 
@@ -13,14 +14,14 @@ final class Seeker {
     private static final long serialVersionUID = 1;
   }
 
-  private final List<Pattern> patterns;
+  private final Probe[] probes;
   private final long maxCandidates;
   private final Cancellation cancellation;
   private final LongArrayList found = new LongArrayList();
   private volatile boolean overflow;
 
   Seeker(SeekWork work, int ranges, Cancellation cancellation) {
-    this.patterns = Pattern.of(work.getSource());
+    this.probes = Pattern.of(work.getSource()).stream().map(Pattern::probe).toArray(Probe[]::new);
     this.maxCandidates = (long) work.getMaxRangeCandidates() * ranges;
     this.cancellation = cancellation;
   }
@@ -35,7 +36,7 @@ final class Seeker {
             .suffixes()
             .seek(
                 LongBytes.unpack(target.read().getItems()),
-                pattern -> patterns.get(pattern).probe(),
+                pattern -> probes[pattern],
                 cancellation,
                 candidate -> {
                   if (candidates.size() == maxCandidates) {

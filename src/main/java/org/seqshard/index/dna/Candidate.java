@@ -5,9 +5,9 @@ package org.seqshard.index.dna;
  * sorts by family key, then offset, then pattern.
  */
 public final class Candidate {
-  public static final int KEY_BITS = 23;
+  public static final int KEY_BITS = 20;
   public static final int OFFSET_BITS = 28;
-  public static final int PATTERN_BITS = 12;
+  public static final int PATTERN_BITS = 15;
 
   /** Family keys run from 0 up to this. Anchors whose keys collide just share a dictionary. */
   public static final int KEYS = 1 << KEY_BITS;

@@ -3,6 +3,14 @@ package org.seqshard.index.dna;
 /** IUPAC letters as sets of bases: bit 0 for A, 1 for C, 2 for G and 3 for T. */
 public final class Iupac {
   private static final String LETTER_BY_SET = "-ACMGRSVTWYHKDBN";
+  private static final byte[] SET_BY_LETTER = new byte['z' + 1];
+
+  static {
+    for (char letter = 'A'; letter <= 'z'; letter++) {
+      char upper = Character.toUpperCase(letter);
+      SET_BY_LETTER[letter] = (byte) Math.max(0, LETTER_BY_SET.indexOf(upper == 'U' ? 'T' : upper));
+    }
+  }
 
   private Iupac() {}
 
@@ -10,9 +18,9 @@ public final class Iupac {
   public static byte[] sets(String letters) {
     byte[] sets = new byte[letters.length()];
     for (int i = 0; i < sets.length; i++) {
-      char letter = Character.toUpperCase(letters.charAt(i));
-      int set = LETTER_BY_SET.indexOf(letter == 'U' ? 'T' : letter);
-      if (set <= 0) {
+      char letter = letters.charAt(i);
+      int set = letter < SET_BY_LETTER.length ? SET_BY_LETTER[letter] : 0;
+      if (set == 0) {
         throw new IllegalArgumentException("not an IUPAC letter: " + letter);
       }
       sets[i] = (byte) set;

@@ -1,6 +1,5 @@
 package org.seqshard.index.dna;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.seqshard.wire.MatchSource;
 
@@ -27,16 +26,12 @@ public record Pattern(
    * is asked for, because a flipped bin shows its sample's other strand.
    */
   public static List<Pattern> of(MatchSource source) {
-    List<Pattern> patterns = new ArrayList<>(2 * source.getMotifsCount());
-    for (int motif = 0; motif < source.getMotifsCount(); motif++) {
-      byte[] sets = Iupac.sets(source.getPam5() + source.getMotifs(motif) + source.getPam3());
-      patterns.add(of(source, motif, false, sets));
-      patterns.add(of(source, motif, true, Iupac.reverseComplement(sets)));
-    }
-    return patterns;
+    return new Patterns(source);
   }
 
-  private static Pattern of(MatchSource source, int motif, boolean reversed, byte[] sets) {
+  static Pattern of(MatchSource source, int motif, boolean reversed) {
+    byte[] typed = Iupac.sets(source.getPam5() + source.getMotifs(motif) + source.getPam3());
+    byte[] sets = reversed ? Iupac.reverseComplement(typed) : typed;
     int length = Math.min(sets.length, Bases.WINDOW);
     int offset = mostSelectiveWindow(sets, length);
     return new Pattern(

@@ -1,6 +1,7 @@
 package org.seqshard.index.suffix;
 
 import static org.seqshard.index.suffix.Entry.mask;
+import static org.seqshard.store.FileFormat.BYTE;
 import static org.seqshard.store.FileFormat.INT;
 import static org.seqshard.store.FileFormat.LONG;
 
@@ -68,15 +69,23 @@ final class Lines {
   }
 
   void check(long lineAt) {
-    // A slice of a constant size takes one bounds check instead of eight.
-    MemorySegment line = body.asSlice(lineAt, BYTES);
     long hash = seed(lineAt);
     for (int word = 0; word < WORDS - 1; word++) {
-      hash = mix(hash, line.getAtIndex(LONG, word));
+      hash = mix(hash, word(lineAt, word));
     }
-    if (checksum(hash, line.getAtIndex(INT, INTS - 1)) != line.getAtIndex(INT, INTS)) {
+    long last = word(lineAt, WORDS - 1);
+    if (checksum(hash, (int) last) != (int) (last >>> Integer.SIZE)) {
       throw file.damaged("the line at " + lineAt + " fails its check");
     }
+  }
+
+  /** Copies and checks some lines, and returns where they end in the array. */
+  int copy(long start, int count, byte[] to, int toAt) {
+    MemorySegment.copy(body, BYTE, start, to, toAt, count * BYTES);
+    for (int line = 0; line < count; line++) {
+      check(start + (long) line * BYTES);
+    }
+    return toAt + count * BYTES;
   }
 
   /** With this start, neither a misplaced line nor one of zeros passes. */

@@ -10,16 +10,16 @@ import org.seqshard.index.dna.Candidate;
  * suffix range that meets the keys from {@link #firstKey} to {@link #lastKey}.
  *
  * <pre>
- * prefix (24 bits), its length (4), the seed's start (5), its later parts (19), pattern (12)
+ * prefix (20 bits), its length (5), the seed's start (5), its later parts (19), pattern (15)
  * </pre>
  */
 public final class Lookup {
-  static final int MAX_PREFIX_BASES = 12;
+  static final int MAX_PREFIX_BASES = 10;
 
   private static final int PARTS_SHIFT = Candidate.PATTERN_BITS;
   private static final int START_SHIFT = PARTS_SHIFT + Seed.MAX_START;
   private static final int LENGTH_SHIFT = START_SHIFT + 5;
-  private static final int PREFIX_SHIFT = LENGTH_SHIFT + 4;
+  private static final int PREFIX_SHIFT = LENGTH_SHIFT + 5;
 
   private Lookup() {}
 

@@ -127,6 +127,11 @@ record RunLayout(
     return (int) (key >>> (KEY_BITS - 2 * depth)) - firstBucket;
   }
 
+  /** The nearest place in the table to a prefix of the run's depth, the table's end included. */
+  int clip(int prefix) {
+    return Math.min(Math.max(prefix - firstBucket, 0), buckets);
+  }
+
   int rightSieve(long key) {
     return (int) (key >>> farKeyBits() & mask(SIEVE_BITS));
   }

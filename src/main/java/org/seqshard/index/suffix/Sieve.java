@@ -8,6 +8,7 @@ import static org.seqshard.index.suffix.RunLayout.SIEVE_BASES;
  */
 final class Sieve {
   private static final long EACH = 0x0001_0001_0001_0001L;
+  static final long ALL_FAILING = 0x8000_8000_8000_8000L;
 
   /** Whether it is for the bases before a key, or for those of the key. */
   final boolean left;
@@ -38,17 +39,25 @@ final class Sieve {
    * @param known the mismatches that the line's buckets have in their own bases
    */
   long passing(Lines lines, long lineAt, int known) {
-    // With this added to a count in a sieve's top four bits, the highest says "too many".
-    long bias = (Math.max(0, SIEVE_BASES - 1 - allowed + (left ? 0 : known)) << 12) * EACH;
+    long bias = bias(known);
     lines.check(lineAt);
     long failing = 0;
     for (int word = 0; word < Lines.WORDS; word++) {
-      long bits = lines.word(lineAt, word) ^ wanted;
-      long differing = (bits | bits >>> 1) & places;
-      long counts = ((differing + (differing >>> 2)) & 0x3333 * EACH) * 0x1111 + bias;
-      failing = failing >>> 1 | (counts & 0x8000_8000_8000_8000L);
+      failing = failing >>> 1 | failing(lines.word(lineAt, word), bias);
     }
     return ~failing & 0x7F00_7F00_FF00_FF00L;
+  }
+
+  /** With this added to a count in a sieve's top four bits, the highest says "too many". */
+  long bias(int known) {
+    return (Math.max(0, SIEVE_BASES - 1 - allowed + (left ? 0 : known)) << 12) * EACH;
+  }
+
+  /** The top bit of each of four sieves that has too many mismatches. */
+  long failing(long sieves, long bias) {
+    long bits = sieves ^ wanted;
+    long differing = (bits | bits >>> 1) & places;
+    return (((differing + (differing >>> 2)) & 0x3333 * EACH) * 0x1111 + bias) & ALL_FAILING;
   }
 
   /** The place in its line of the entry that the lowest bit stands for. */

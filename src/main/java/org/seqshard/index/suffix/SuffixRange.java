@@ -38,8 +38,7 @@ public final class SuffixRange {
     Arrays.setAll(probeOfLookup, i -> probes.apply(Lookup.pattern(sorted[i])));
     for (int i = 0; i < files.size(); i++) {
       var run = new Run(files.get(i), layouts.get(i));
-      var reads = new BucketReads(run, sorted.length, cancellation, sink);
-      new RunSeek(run.layout(), reads).seek(sorted, probeOfLookup);
+      new RunSeek(run, sorted.length, cancellation, sink).seek(sorted, probeOfLookup);
     }
   }
 }

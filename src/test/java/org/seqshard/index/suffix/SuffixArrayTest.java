@@ -10,12 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
@@ -26,7 +28,7 @@ import org.seqshard.store.StoredFile;
 import org.seqshard.wire.Bound;
 
 class SuffixArrayTest {
-  private static final int PATTERN = 4095;
+  private static final int PATTERN = 2 * Candidate.MAX_MOTIFS - 1;
 
   private FileStore store;
 
@@ -69,6 +71,35 @@ class SuffixArrayTest {
       }
     }
     assertTrue(planned >= 10);
+  }
+
+  /** Only a batch has enough look-ups for a sweep. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void batchFindsWhatItsProbesFindAlone(int stride) {
+    var random = new Random(stride);
+    List<Piece> pieces = pieces(random, 200);
+    pieces.add(new Piece(pieces.getFirst().family, 50_000, randomBases(random, 40_000 * stride)));
+    List<Shard> shards = shards(pieces, stride, stride);
+    List<Probe> probes = new ArrayList<>();
+    var lookups = LongStream.builder();
+    List<Long> alone = new ArrayList<>();
+    while (probes.size() < 1500) {
+      String motif = motif(random, random.nextInt(10) == 0 ? pieces : pieces.subList(200, 201));
+      Probe probe = Probe.of(Iupac.sets(motif), 0, motif.length(), random.nextInt(4));
+      var plan = SeedPlanner.plan(probe, stride, 40_000).filter(some -> some.costNanos() < 20_000);
+      if (plan.isPresent()) {
+        var own = LongStream.builder();
+        plan.get().lookups(probe, probes.size(), own.andThen(lookups));
+        alone.addAll(seek(shards, own.build().toArray(), _ -> probe));
+        probes.add(probe);
+      }
+    }
+
+    List<Long> together = seek(shards, lookups.build().toArray(), probes::get);
+
+    assertTrue(alone.size() > 500);
+    assertEquals(alone.stream().sorted().toList(), together.stream().sorted().toList());
   }
 
   @Test
@@ -214,7 +245,10 @@ class SuffixArrayTest {
   private static List<Long> seek(List<Shard> shards, SeedPlan plan, Probe probe) {
     var builder = LongStream.builder();
     plan.lookups(probe, PATTERN, builder);
-    long[] lookups = builder.build().toArray();
+    return seek(shards, builder.build().toArray(), _ -> probe);
+  }
+
+  private static List<Long> seek(List<Shard> shards, long[] lookups, IntFunction<Probe> probes) {
     List<Long> found = new ArrayList<>();
     for (Shard shard : shards) {
       long[] routed =
@@ -222,7 +256,7 @@ class SuffixArrayTest {
               .filter(lookup -> Lookup.lastKey(lookup) >= shard.low.getKey())
               .filter(lookup -> Lookup.firstKey(lookup) <= shard.high.getKey())
               .toArray();
-      SuffixRange.open(shard.runs).seek(routed, _ -> probe, new Cancellation(), found::add);
+      SuffixRange.open(shard.runs).seek(routed, probes, new Cancellation(), found::add);
     }
     return found;
   }

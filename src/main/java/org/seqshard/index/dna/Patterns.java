@@ -1,0 +1,35 @@
+package org.seqshard.index.dna;
+
+import java.util.AbstractList;
+import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.wire.MatchSource;
+
+/**
+ * Makes each pattern when it is first needed, since a node has candidates for few of a batch's.
+ * Thread-safe: threads that race make equal records, whose fields are final.
+ */
+final class Patterns extends AbstractList<Pattern> implements RandomAccess {
+  private final MatchSource source;
+  private final @Nullable Pattern[] made;
+
+  Patterns(MatchSource source) {
+    this.source = source;
+    this.made = new Pattern[2 * source.getMotifsCount()];
+  }
+
+  @Override
+  public Pattern get(int number) {
+    Pattern pattern = made[number];
+    if (pattern == null) {
+      pattern = Pattern.of(source, number / 2, number % 2 == 1);
+      made[number] = pattern;
+    }
+    return pattern;
+  }
+
+  @Override
+  public int size() {
+    return made.length;
+  }
+}
