@@ -1,143 +1,112 @@
-import com.google.common.hash.Hashing;
+package org.seqshard.replica;
+
+import static org.seqshard.replica.SimulatedCluster.MB;
+import static org.seqshard.wire.RangeKind.BIN_RANGE;
+import static org.seqshard.wire.RangeKind.SUFFIX_RANGE;
+
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.seqshard.catalog.CatalogState;
-import org.seqshard.replica.Placement;
-import org.seqshard.wire.CatalogHead;
-import org.seqshard.wire.CatalogImage;
-import org.seqshard.wire.NodeRecord;
+import org.seqshard.catalog.Ranges;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.RangeKind;
-import org.seqshard.wire.Settings;
 
 /**
- * Compares {@link Placement} with rendezvous hashing, for two ranges a node and three copies: when
- * new, and after a tenth more nodes have joined.
+ * Grows a simulated cluster to the stand-in's size in 45 batches, or to 60 times that, and prints
+ * what its placement is like. After {@code ./mvnw test-compile}, with JAR the built seqshard.jar:
  *
  * <pre>
- * java -cp 'target/classes:target/lib/*' experiments/placement/PlacementSim.java
+ * javac -proc:none -cp $JAR:target/test-classes -d target/sim experiments/placement/PlacementSim.java
+ * java -cp $JAR:target/test-classes:target/sim org.seqshard.replica.PlacementSim
  * </pre>
  */
 public class PlacementSim {
   void main() {
-    System.out.println("nodes\tway\tcopysets\tfullest/mean\tcover\tloss %\tcopied/least");
-    for (int count : new int[] {100, 1000}) {
-      List<String> nodes = names(count);
-      List<String> more = names(count + count / 10);
-      int ranges = Placement.rangesFor(count);
-
-      var hashed = hashed(nodes, ranges);
-      report("hashing", nodes, hashed, hashed);
-      report("hashing", more, hashed(more, ranges), hashed);
-
-      var placed = plan(state(nodes, List.of())).forNewRanges(RangeKind.BIN_RANGE, ranges);
-      report("placement", nodes, placed, placed);
-      CatalogState grown = state(more, placed);
-      var moved = grown.ranges().stream().map(plan(grown)::wanted).toList();
-      report("placement", more, moved, placed);
-      System.out.printf(
-          "one plan: %.1f ms settled, %.1f ms with all moves pending%n",
-          millis(state(more, moved)), millis(grown));
+    System.out.println(
+        "times\tnodes\tseek\tcover\tsuffix copies\tbin copies\tfullest MB\tcopysets\tloss %"
+            + "\tmoved MB\tranges kB\tsurvey ms\tassign ms\tassign +10% ms");
+    for (int nodes : new int[] {8, 25, 69, 100, 400, 1000}) {
+      report(1, nodes);
     }
+    report(60, 400);
+    report(60, 1000);
   }
 
-  static List<List<String>> hashed(List<String> nodes, int ranges) {
-    List<List<String>> placed = new ArrayList<>();
-    for (int range = 0; range < ranges; range++) {
-      var hash = Hashing.murmur3_32_fixed(range);
-      Comparator<String> score =
-          Comparator.comparingInt(node -> hash.hashString(node, StandardCharsets.UTF_8).asInt());
-      placed.add(nodes.stream().sorted(score).limit(3).toList());
+  static void report(int times, int nodes) {
+    var cluster = new SimulatedCluster(nodes, 0);
+    long moved = 0;
+    for (int batch = 1; batch <= 45; batch++) {
+      cluster.grow(BIN_RANGE, times * 7_300 * MB * batch / 45);
+      cluster.grow(SUFFIX_RANGE, times * 3_900 * MB * batch / 45);
+      moved += cluster.settle();
     }
-    return placed;
-  }
-
-  static void report(
-      String way, List<String> nodes, List<List<String>> placed, List<List<String>> before) {
-    Map<String, Integer> loads = new HashMap<>();
-    placed.forEach(holders -> holders.forEach(node -> loads.merge(node, 1, Integer::sum)));
-    long copied =
-        IntStream.range(0, placed.size())
-            .mapToLong(i -> placed.get(i).stream().filter(n -> !before.get(i).contains(n)).count())
-            .sum();
-    double copies = 3.0 * placed.size();
+    CatalogState state = cluster.state();
+    Set<Set<String>> copysets =
+        state.ranges().stream()
+            .map(range -> Set.copyOf(range.getReplicasList()))
+            .collect(Collectors.toSet());
     System.out.printf(
-        "%d\t%s\t%d\t%.2f\t%d\t%.3f\t%.2f%n",
-        nodes.size(),
-        way,
-        placed.stream().map(Set::copyOf).distinct().count(),
-        Collections.max(loads.values()) * nodes.size() / copies,
-        cover(placed),
-        lossPercent(nodes, placed),
-        copied / (copies / 11));
+        "%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\t%.3f\t%d\t%d\t%.2f\t%.1f",
+        times,
+        nodes,
+        cluster.cover(SUFFIX_RANGE),
+        cluster.cover(BIN_RANGE),
+        cluster.teams(SUFFIX_RANGE).stream().mapToInt(Set::size).min().orElseThrow(),
+        cluster.teams(BIN_RANGE).stream().mapToInt(Set::size).min().orElseThrow(),
+        fullestBytes(state) / MB,
+        copysets.size(),
+        lossPercent(nodes, copysets),
+        moved / MB,
+        state.ranges().stream().mapToInt(Range::getSerializedSize).sum() / 1000,
+        millis(() -> Placement.of(state, _ -> Duration.ZERO)),
+        assignMillis(cluster));
+    cluster.addNodes(nodes / 10, 0);
+    System.out.printf("\t%.1f%n", assignMillis(cluster));
   }
 
-  /** The nodes that a greedy choice needs to reach every range. */
-  static int cover(List<List<String>> placed) {
-    List<List<String>> left = new ArrayList<>(placed);
-    int nodes = 0;
-    for (; !left.isEmpty(); nodes++) {
-      Map<String, Integer> reach = new HashMap<>();
-      left.forEach(holders -> holders.forEach(node -> reach.merge(node, 1, Integer::sum)));
-      String best = Collections.max(reach.entrySet(), Map.Entry.comparingByValue()).getKey();
-      left.removeIf(holders -> holders.contains(best));
+  static long fullestBytes(CatalogState state) {
+    Map<String, Long> bytes = new HashMap<>();
+    for (Range range : state.ranges()) {
+      range.getReplicasList().forEach(node -> bytes.merge(node, Ranges.bytes(range), Long::sum));
     }
-    return nodes;
+    return bytes.values().stream().max(Long::compare).orElseThrow();
   }
 
-  /** How often losing 3% of the nodes at once loses a range. */
-  static double lossPercent(List<String> nodes, List<List<String>> placed) {
+  /** How often losing 3% of the nodes at once, and at least three, loses a range. */
+  static double lossPercent(int nodes, Set<Set<String>> copysets) {
     var random = new Random(1);
-    var copysets = placed.stream().map(Set::copyOf).distinct().map(List::copyOf).toList();
-    int trials = 20_000_000 / nodes.size();
+    List<Set<String>> sets = List.copyOf(copysets);
+    int trials = 20_000_000 / Math.max(100, nodes);
     int losses = 0;
     for (int trial = 0; trial < trials; trial++) {
       Set<String> dead = new HashSet<>();
-      while (dead.size() < nodes.size() * 3 / 100) {
-        dead.add(nodes.get(random.nextInt(nodes.size())));
+      while (dead.size() < Math.max(3, nodes * 3 / 100)) {
+        dead.add("n" + random.nextInt(nodes));
       }
-      losses += copysets.stream().anyMatch(dead::containsAll) ? 1 : 0;
+      losses += sets.stream().anyMatch(dead::containsAll) ? 1 : 0;
     }
     return 100.0 * losses / trials;
   }
 
-  static double millis(CatalogState state) {
+  static double assignMillis(SimulatedCluster cluster) {
+    Placement placement = cluster.placement();
+    return millis(() -> new Assigner(placement).changes());
+  }
+
+  static double millis(Runnable work) {
     var threads = ManagementFactory.getThreadMXBean();
     double best = Double.MAX_VALUE;
     for (int round = 0; round < 20; round++) {
       long started = threads.getCurrentThreadCpuTime();
-      plan(state);
+      work.run();
       best = Math.min(best, (threads.getCurrentThreadCpuTime() - started) / 1e6);
     }
     return best;
-  }
-
-  static Placement plan(CatalogState state) {
-    return Placement.of(state, _ -> Duration.ZERO);
-  }
-
-  static List<String> names(int count) {
-    return IntStream.range(0, count).mapToObj(i -> "node-" + i).toList();
-  }
-
-  static CatalogState state(List<String> nodes, List<List<String>> placed) {
-    var head = CatalogHead.newBuilder().setSettings(Settings.newBuilder().setMinCopies(2));
-    var image = CatalogImage.newBuilder().setFormat(1).setHead(head);
-    nodes.forEach(node -> image.addNodes(NodeRecord.newBuilder().setName(node)));
-    for (int id = 0; id < placed.size(); id++) {
-      image.addRanges(Range.newBuilder().setId(id).addAllReplicas(placed.get(id)));
-    }
-    return CatalogState.of(image.build());
   }
 }

@@ -1,6 +1,6 @@
 package org.seqshard.replica;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -99,7 +99,7 @@ final class SimulatedCluster {
   long settle() {
     long copied = 0;
     for (int round = 0; ; round++) {
-      assertTrue(round < 10, "replicas never stop moving");
+      checkState(round < 10, "replicas never stop moving");
       Optional<AssignGroups> changes = new Assigner(placement()).changes();
       if (changes.isPresent()) {
         var next = state().apply(Command.newBuilder().setAssignGroups(changes.get()).build());
