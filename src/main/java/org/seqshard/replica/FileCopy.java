@@ -120,7 +120,7 @@ public final class FileCopy {
     if (store.holds(file)) {
       return;
     }
-    Semaphore turn = request.getBackground() ? backgroundPulls : pulls;
+    Semaphore turn = request.getBackground() && !request.getUrgent() ? backgroundPulls : pulls;
     turn.acquireUninterruptibly();
     try {
       unlessHeld(
