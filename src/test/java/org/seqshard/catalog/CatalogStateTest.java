@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.AddReplica;
+import org.seqshard.wire.AssignGroups;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.Command;
@@ -23,6 +24,7 @@ import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.NewRange;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.PinVersion;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeFiles;
@@ -166,6 +168,23 @@ class CatalogStateTest {
     done(Command.newBuilder().setDropReplica(drop.setNodes(0, "b").setLost(true)));
     assertEquals(List.of("c"), range(1).getReplicasList());
     refused(Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNode("c")));
+  }
+
+  @Test
+  void groupsOutlastARestartAndALatePlanIsRefused() {
+    var assign =
+        AssignGroups.newBuilder()
+            .setBasis(state().index())
+            .putRanges(2, 7)
+            .putNodes("c", AssignGroups.Groups.newBuilder().addIds(7).build());
+    refused(Command.newBuilder().setAssignGroups(assign.clone().putRanges(9, 7)));
+    done(Command.newBuilder().setAssignGroups(assign));
+    refused(Command.newBuilder().setAssignGroups(assign));
+    done(restart("c", Map.of()));
+    assertEquals(7, range(2).getGroup());
+    assertEquals(
+        List.of(List.of(0), List.of(0), List.of(7)),
+        state().nodes().values().stream().map(NodeRecord::getGroupsList).toList());
   }
 
   @Test
