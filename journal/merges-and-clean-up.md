@@ -6,6 +6,8 @@ A seek pays for every run of a range, so runs must be few. But a one-sample load
 
 One ratio cannot suit both a cluster that is loading and one that is being read, so ten quiet seconds lower the threshold to an eighth. On five nodes with 1.5 MB ranges, 150 loads back to back left at most 12 files in a range at any look, over four kinds. Fifteen seconds after the last, every range had one file of each kind.
 
+With hundreds of replicas, copying a merge costs more than making it; [placement](placement.md#many-replicas) has the figures.
+
 Merges first slept between writes while queries were running (commit a23141c). That needed a hook in the file store and guessed at the load. A low thread priority leaves it to the system's scheduler, and the hook was removed. The two were not timed against each other.
 
 ## Splits
