@@ -93,8 +93,9 @@ final class Lines {
     return lineAt + 1;
   }
 
+  /** Without the product's high half, flips in the top bits of two words often cancel. */
   static long mix(long hash, long word) {
-    return Long.rotateLeft(hash, 29) + word * ODD;
+    return Long.rotateLeft(hash, 29) + (word * ODD ^ Math.multiplyHigh(word, ODD));
   }
 
   static int checksum(long hash, int lastInt) {
