@@ -8,25 +8,11 @@ Adds two tracks to every sample: a variant a kilobase, and domains of up to 2 Mb
 samples in one sorted file, with the sample's name in front of the chrom. WORD picks cases.
 """
 import collections
-import os
-import pathlib
 import random
-import resource
-import statistics
 import subprocess
 import sys
-import time
-import urllib.request
 
-cohort, cluster, url = pathlib.Path(sys.argv[1]), pathlib.Path(sys.argv[2]), sys.argv[3]
-samples = sorted(path.name.split(".")[0] for path in cohort.glob("S*.gene.bed"))
-SEQSHARD = pathlib.Path(__file__).resolve().parents[2] / "seqshard"
-
-
-def rows(sample, track):
-    return [
-        line.split("\t") for line in (cohort / f"{sample}.{track}.bed").read_text().splitlines()
-    ]
+from loaded import child_seconds, cohort, query, rows, samples, seqshard, time_query
 
 
 def add_tracks():
@@ -52,26 +38,6 @@ def add_tracks():
         (cohort / f"{track}.bed").write_text("".join("\t".join(map(str, r)) + "\n" for r in flat))
 
 
-def query(sql):
-    token = (cluster / "token").read_text().strip()
-    request = urllib.request.Request(
-        f"{url}/v1/query?format=tsv", sql.encode(), {"Authorization": f"Bearer {token}"}
-    )
-    with urllib.request.urlopen(request) as reply:
-        return reply.read()
-
-
-def cluster_seconds():
-    stats = [pathlib.Path(f"/proc/{pid.read_text().strip()}/stat") for pid in cluster.glob("*.pid")]
-    ticks = sum(int(field) for stat in stats for field in stat.read_text().split()[13:15])
-    return ticks / os.sysconf("SC_CLK_TCK")
-
-
-def child_seconds():
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
-
-
 def compare(name, sql, command, value):
     """Both sides come down to one number a sample: the query's rows summed, and value(line)."""
     before = child_seconds()
@@ -83,17 +49,11 @@ def compare(name, sql, command, value):
     for line in query(sql).decode().splitlines()[1:]:
         sample, number = line.split("\t")[:2]
         actual[sample] += int(number or 0)
-    for _ in "warm", "timed":
-        waits, before = [], cluster_seconds()
-        while len(waits) < 3 or sum(waits) < 1.5:
-            began = time.perf_counter()
-            query(sql)
-            waits.append(time.perf_counter() - began)
-    ours = (cluster_seconds() - before) / len(waits)
+    wait, cpu = time_query(sql)
     verdict = "same" if +expected == +actual and +expected else "DIFFERENT"
     print(
-        f"{name:38} {verdict} {sum(actual.values()):>13,}  wait {statistics.median(waits) * 1e3:7.1f} ms"
-        f"  CPU {ours * 1e3:7.1f} ms  bedtools CPU {theirs * 1e3:6.0f} ms",
+        f"{name:38} {verdict} {sum(actual.values()):>13,}  wait {wait:7.1f} ms"
+        f"  CPU {cpu:7.1f} ms  bedtools CPU {theirs * 1e3:6.0f} ms",
         flush=True,
     )
 
@@ -177,7 +137,7 @@ CASES = [
         one,
     ),
     (
-        "the same, row by row",
+        "the same, by distance",
         test("peak", "distance(locus, 'gene') > 100000"),
         "bedtools window -v -w 100001 -a peak.bed -b gene.bed",
         one,
@@ -230,10 +190,7 @@ for distance in 5_000, 100_000:
 
 if not (cohort / "domain.bed").exists():
     add_tracks()
-subprocess.check_call(
-    [SEQSHARD, "amend", cohort / "more.tsv", "--url", url],
-    env={**os.environ, "SEQSHARD_TOKEN": (cluster / "token").read_text().strip()},
-)
+seqshard("amend", "more.tsv")
 for case in CASES:
     if "".join(sys.argv[4:]) in case[0]:
         compare(*case)

@@ -190,6 +190,46 @@ class RealGenomesTest {
             WHERE p.track = 'promoter' AND g.track = 'gene'"""));
   }
 
+  /** Bedtools counts a gap as one more, and lists every gene of a tie. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {"'gene'; \"\"", "'gene', 'same'; -s", "'gene', 'opposite'; -S"})
+  void nearestGenesAreThoseOfBedtools(String operands, String flag) throws IOException {
+    String hits = hits("yeast", "TATAWAWRGG", 1);
+    Files.write(folder.resolve("hits.bed"), bed("SELECT locus, strand" + hits));
+    writeYeastGenes();
+
+    assertEquals(
+        tool(
+            """
+            bedtools closest -d %s -a <(bedtools sort -i hits.bed) -b <(bedtools sort -i gene.gff) |
+              sort -k10,10n -k11,11n | awk -F '\\t' -v OFS='\\t' '
+                !seen[$1, $2, $6]++ {print $2, $6, $1 ":" $10 "-" $11, $NF - ($NF > 0)}'"""
+                .formatted(flag)),
+        cluster.query(
+            "SELECT chrom_start, strand, nearest(locus, %1$s), distance(locus, %1$s)"
+                    .formatted(operands)
+                + hits));
+  }
+
+  @Test
+  void coverageAndOverlapLengthAreThoseOfBedtools() throws IOException {
+    writeYeastGenes();
+
+    assertEquals(
+        tool("bedtools sort -i promoter.bed | bedtools merge | awk '{n += $3 - $2} END {print n}'"),
+        cluster.query("SELECT covered_bases(locus) FROM regions WHERE track = 'promoter'"));
+    assertEquals(
+        tool("bedtools intersect -wo -a promoter.bed -b gene.gff | awk '{n += $NF} END {print n}'"),
+        cluster.query(
+            """
+            SELECT sum(overlap_length(p.locus, g.locus))
+            FROM regions p JOIN regions g ON overlapping(p.locus, g.locus)
+            WHERE p.track = 'promoter' AND g.track = 'gene'"""));
+  }
+
   private static List<String> bed(String sql) {
     return cluster
         .client()

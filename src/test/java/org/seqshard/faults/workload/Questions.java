@@ -42,6 +42,12 @@ record Questions(List<String> light, List<String> heavy) {
         "SELECT m.sample, r.name, count(*) AS hits FROM matches m JOIN regions r"
             + " ON overlapping(m.locus, r.locus) WHERE m.motif = 'GATTA' AND r.track = 'extra'"
             + " GROUP BY m.sample, r.name");
+    light.add(
+        "SELECT sample, chrom_start, nearest_name(locus, 'extra') AS name,"
+            + " distance(locus, 'extra') AS gap FROM regions WHERE track = 'promoter'");
+    light.add("SELECT sample, track, chrom_start FROM regions WHERE name IN ('gene0', 'peak1')");
+    light.add(
+        "SELECT sample, track, name FROM regions WHERE chrom = 'chr1' AND chrom_start < 20000");
     return new Questions(light, List.of(LISTING + near("ACT", 0)));
   }
 
