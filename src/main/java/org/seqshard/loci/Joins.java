@@ -14,7 +14,7 @@ final class Joins {
 
   /** The scan as the shards take it, if they can answer it. */
   static Optional<Scan> forShards(Scan scan, int halo) {
-    if (!scan.hasJoin() || scan.getJoin().getNearest()) {
+    if (!scan.hasJoin() || scan.getJoin().getNearestCount() > 0) {
       return Optional.of(scan);
     }
     boolean mirror =

@@ -137,7 +137,7 @@ record NarrowingEngine(Engine shards, FamilyFinder finder) implements Engine {
 
   /** A row is reported at its start, a pair at its later start, and coverage all along. */
   private static long lastReportingPosition(Scan scan, Extent extent) {
-    boolean pairs = scan.hasJoin() && !scan.getJoin().getNearest();
+    boolean pairs = scan.hasJoin() && scan.getJoin().getNearestCount() == 0;
     return pairs || scan.getMeasuresList().contains(Measure.COVERED_BASES)
         ? extent.maxEnd() + FitWindow.distance(scan.getJoin().getFit())
         : extent.maxStart();

@@ -18,6 +18,7 @@ final class ColumnBuilder {
 
   private final Field field;
   private final boolean ofRight;
+  private final int nearest;
   private final boolean isNumber;
   private final boolean mergesEqualValues;
   private final List<Object> values = new ArrayList<>();
@@ -30,6 +31,7 @@ final class ColumnBuilder {
   ColumnBuilder(Output output, boolean isGroupKey) {
     this.field = output.getField();
     this.ofRight = output.getRight();
+    this.nearest = output.getNearest();
     this.isNumber = Row.isNumber(field);
     // Equal maps may list their keys in different orders, which a listing keeps.
     this.mergesEqualValues = isGroupKey || field != Field.ATTRIBUTES;
@@ -37,7 +39,7 @@ final class ColumnBuilder {
 
   @SuppressWarnings("ReferenceEquality") // Neighbouring rows mostly share the very same object.
   long encode(Row left, Row right) {
-    Row row = ofRight ? right : left;
+    Row row = ofRight ? right.nearest(nearest) : left;
     if (isNumber) {
       return row.number(field);
     }

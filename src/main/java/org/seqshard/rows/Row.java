@@ -54,6 +54,11 @@ public class Row {
     };
   }
 
+  /** Of the right row of a join that gives several nearest regions, one of those. */
+  public Row nearest(int place) {
+    return this;
+  }
+
   public String sequence() {
     throw missing(Field.SEQUENCE);
   }

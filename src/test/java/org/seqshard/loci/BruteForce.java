@@ -21,6 +21,7 @@ import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.Join;
+import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
 
@@ -70,7 +71,8 @@ final class BruteForce {
       for (Item a : items(sample, scan.getLeft())) {
         for (Item b : scan.hasJoin() ? partners(a, rights, scan.getJoin()) : List.of(a)) {
           List<Object> row = new ArrayList<>();
-          scan.getOutputsList().forEach(o -> row.add((o.getRight() ? b : a).get(o.getField())));
+          scan.getOutputsList()
+              .forEach(o -> row.add(itemOf(o, a, b, scan.getJoin()).get(o.getField())));
           rows.add(row);
           add(groups.computeIfAbsent(row, _ -> new Group()), a, b, !scan.hasJoin());
         }
@@ -82,15 +84,22 @@ final class BruteForce {
   }
 
   private static List<Item> partners(Item a, List<Item> rights, Join join) {
-    List<Item> fitting =
-        rights.stream().filter(b -> fits(a.region, join.getFit(), b.region)).toList();
-    if (!join.getNearest()) {
-      return fitting;
+    return join.getNearestCount() > 0
+        ? List.of(a)
+        : rights.stream().filter(b -> fits(a.region, join.getFit(), b.region)).toList();
+  }
+
+  private static Item itemOf(Output output, Item a, Item b, Join join) {
+    if (!output.getRight() || join.getNearestCount() == 0) {
+      return output.getRight() ? b : a;
     }
-    return List.of(
-        nearest(a.region, fitting.stream().map(Item::region))
-            .map(b -> new Item(a.sample, "", gap(a.region, b), b))
-            .orElse(new Item(a.sample, "", -1, NO_REGION)));
+    Filter.TrackTest test = join.getNearest(output.getNearest());
+    return nearest(
+            a.region,
+            regions(a.sample, test.getTrack()).stream()
+                .filter(r -> fits(a.region, test.getFit(), r)))
+        .map(region -> new Item(a.sample, "", gap(a.region, region), region))
+        .orElse(new Item(a.sample, "", -1, NO_REGION));
   }
 
   static Optional<Region> nearest(Region a, Stream<Region> regions) {

@@ -24,9 +24,13 @@ record RandomScans(RandomCohort cohort, Random random) {
     var scan = Scan.newBuilder().setSamples(samples()).setLeft(source());
     boolean nearest = random.nextInt(6) == 0;
     if (nearest) {
-      Join.Builder join = scan.getJoinBuilder().setNearest(true).setFit(fit());
+      Join.Builder join = scan.getJoinBuilder();
       join.getFitBuilder().setRelation(Fit.Relation.NEAR).setDistance(Long.MAX_VALUE);
-      join.getRightBuilder().getRegionsBuilder().addTracks(pick(RandomCohort.TRACKS));
+      for (String track : List.of(pick(RandomCohort.TRACKS), pick(RandomCohort.TRACKS))) {
+        Fit.Builder fit = join.getFit().toBuilder().setStrands(fit().getStrands());
+        join.addNearestBuilder().setTrack(track).setFit(fit);
+        join.getRightBuilder().getRegionsBuilder().addTracks(track);
+      }
     } else if (random.nextBoolean()) {
       scan.getJoinBuilder().setRight(source()).setFit(fit());
     }
@@ -36,6 +40,7 @@ record RandomScans(RandomCohort cohort, Random random) {
       Source source = right ? scan.getJoin().getRight() : scan.getLeft();
       scan.addOutputsBuilder()
           .setRight(right)
+          .setNearest(nearest && right ? random.nextInt(2) : 0)
           .setField(pick(nearest && right ? OF_NEAREST : fields(source)));
     }
     List<Measure> measures = new ArrayList<>(List.of(Measure.COUNT, Measure.SUM_LEFT_LENGTH));

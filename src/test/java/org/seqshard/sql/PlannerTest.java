@@ -45,7 +45,7 @@ class PlannerTest {
           SELECT attributes['site'], count(*) FROM samples JOIN matches USING (sample) WHERE motif = 'AC' AND attributes['site'] = 'Oslo' GROUP BY 1 => matches of [AC] with up to 0 mismatches in 2 of 5 samples [SAMPLE] [COUNT]
           SELECT name, avg(mismatches) FROM motifs JOIN matches USING (motif) WHERE pam = 'NGG' GROUP BY 1 => matches of [ACGTA, GGNCC, ACGTACGTACGTACGT] with up to 0 mismatches before NGG in 5 of 5 samples [MOTIF, MISMATCHES] [COUNT]
           SELECT g.name, count(*) FROM regions g, matches m WHERE inside(g.locus, m.locus) AND m.sample = g.sample AND motif = 'AC' AND track = 'gene' GROUP BY 1 => matches of [AC] with up to 0 mismatches contains regions of [gene] in 5 of 5 samples [NAME] [COUNT]
-          SELECT nearest_name(locus, 'gene', 'same'), count(*) FROM matches WHERE motif = 'AC' AND distance(locus, 'peak') < 9 GROUP BY 1 => matches of [AC] with up to 0 mismatches where within 8 of some peak with the nearest (same strand) of the regions of [gene] in 5 of 5 samples [NAME] [COUNT]
+          SELECT nearest_name(locus, 'gene', 'same'), count(*) FROM matches WHERE motif = 'AC' AND distance(locus, 'peak') < 9 GROUP BY 1 => matches of [AC] with up to 0 mismatches where within 8 of some peak with the nearest gene (same strand) in 5 of 5 samples [NAME] [COUNT]
           SELECT covered_bases(locus) FROM regions WHERE track = 'gene' => regions of [gene] in 5 of 5 samples [] [COVERED_BASES]
           SELECT near(locus, 'gene', 9), count(*) FROM regions WHERE track = 'peak' GROUP BY 1 => regions of [peak] where within 9 of some gene in 5 of 5 samples [] [COUNT]
           """)

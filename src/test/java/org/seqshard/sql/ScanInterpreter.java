@@ -57,8 +57,7 @@ final class ScanInterpreter implements LocusEngine {
     Map<List<Object>, List<Pair>> groups = new LinkedHashMap<>();
     for (Pair pair : pairs(scan)) {
       List<Object> row = new ArrayList<>();
-      scan.getOutputsList()
-          .forEach(o -> row.add((o.getRight() ? pair.right : pair.left).get(o.getField())));
+      scan.getOutputsList().forEach(o -> row.add(rowOf(o, pair, scan.getJoin()).get(o.getField())));
       if (scan.getMeasuresCount() == 0) {
         rows.add(row);
       } else {
@@ -93,10 +92,8 @@ final class ScanInterpreter implements LocusEngine {
   }
 
   private List<Pair> pairs(Scan scan) {
-    if (scan.getJoin().getNearest()) {
-      return rows(scan, scan.getLeft()).stream()
-          .map(left -> new Pair(left, nearest(locus(left), scan.getJoin())))
-          .toList();
+    if (scan.getJoin().getNearestCount() > 0) {
+      return rows(scan, scan.getLeft()).stream().map(left -> new Pair(left, Map.of())).toList();
     }
     List<Map<Field, Object>> rights =
         scan.hasJoin() ? rows(scan, scan.getJoin().getRight()) : List.of(Map.of());
@@ -111,9 +108,17 @@ final class ScanInterpreter implements LocusEngine {
     return pairs;
   }
 
-  private Map<Field, Object> nearest(Locus a, Join join) {
-    Optional<Region> b =
-        reference.nearest(a, join.getRight().getRegions().getTracks(0), join.getFit().getStrands());
+  private Map<Field, Object> rowOf(Output output, Pair pair, Join join) {
+    if (!output.getRight()) {
+      return pair.left;
+    }
+    return join.getNearestCount() > 0
+        ? nearest(locus(pair.left), join.getNearest(output.getNearest()))
+        : pair.right;
+  }
+
+  private Map<Field, Object> nearest(Locus a, Filter.TrackTest test) {
+    Optional<Region> b = reference.nearest(a, test.getTrack(), test.getFit().getStrands());
     Map<Field, Object> row = new HashMap<>();
     row.put(Field.CHROM_START, b.map(Region::start).orElse(-1L));
     row.put(Field.CHROM_END, b.map(Region::end).orElse(-1L));

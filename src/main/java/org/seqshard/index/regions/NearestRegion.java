@@ -8,10 +8,10 @@ import org.seqshard.rows.Row;
 import org.seqshard.wire.Field;
 
 /**
- * The one partner of a nearest join. The row must start in its bin: then the nearest region is in
- * the bin's list, or is one of those that its {@link Beyond} has.
+ * The region of a track that is nearest to a row. The row must start in its bin: then the nearest
+ * region is in the bin's list, or is one of those that its {@link Beyond} has.
  */
-final class NearestRegion extends Row implements Partners {
+final class NearestRegion extends Row {
   static final Comparator<@Nullable String> NAME_ORDER =
       Comparator.nullsFirst(Comparator.<String>naturalOrder());
 
@@ -23,17 +23,14 @@ final class NearestRegion extends Row implements Partners {
   private final PoolValues values = new PoolValues();
   private Row left = new Row();
   private long nameAt;
-  private boolean isNew;
 
   NearestRegion(TrackLists track, FitWindow window) {
     this.track = track;
     this.window = window;
   }
 
-  @Override
-  public void find(Row row) {
+  void find(Row row) {
     left = row;
-    isNew = true;
     distance = FitWindow.FAR;
     window.aim(row.start, row.end, row.strand);
     RegionList list = track.of(row);
@@ -102,18 +99,6 @@ final class NearestRegion extends Row implements Partners {
 
   private @Nullable String name(long at) {
     return (String) values.get(Field.NAME, track.list().block().pool, at);
-  }
-
-  @Override
-  public boolean next() {
-    boolean wasNew = isNew;
-    isNew = false;
-    return wasNew;
-  }
-
-  @Override
-  public Row row() {
-    return this;
   }
 
   @Override

@@ -32,10 +32,14 @@ public final class RegionLookups {
   /** The right side of a join with regions. */
   public Partners partners(Join join) {
     Source right = join.getRight();
-    var window = new FitWindow(join.getFit());
-    return join.getNearest()
-        ? new NearestRegion(tracksOf(right).getFirst(), window)
-        : new FittingRegions(tracksOf(right), filter(right.getFilter()), window);
+    return join.getNearestCount() > 0
+        ? new NearestRegions(join.getNearestList().stream().map(this::nearest).toList())
+        : new FittingRegions(
+            tracksOf(right), filter(right.getFilter()), new FitWindow(join.getFit()));
+  }
+
+  private NearestRegion nearest(Filter.TrackTest test) {
+    return new NearestRegion(track(test.getTrack(), _ -> false), new FitWindow(test.getFit()));
   }
 
   /** One for each of the source's tracks. */

@@ -44,7 +44,7 @@ public final class RegionScan {
     this.rights = lookups.unpacked(scan.getJoin().getRight());
     this.rows = rows;
     this.cancellation = cancellation;
-    this.nearest = scan.getJoin().getNearest() ? lookups.partners(scan.getJoin()) : null;
+    this.nearest = scan.getJoin().getNearestCount() > 0 ? lookups.partners(scan.getJoin()) : null;
     this.join =
         scan.hasJoin() && nearest == null
             ? new RegionJoin(scan.getJoin().getFit(), out, cancellation)

@@ -5,9 +5,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.rows.FieldBytes;
 import org.seqshard.spill.ByteWriter;
@@ -45,9 +43,6 @@ final class RegionWriter {
    */
   private static final int BLOCK_ROWS = 1 << 14;
 
-  /** Past this size, a pool's new entries are no longer remembered for reuse. */
-  private static final int SHARED_POOL_BYTES = 1 << 20;
-
   private final FileOutput out;
   private final HeadWriter heads;
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
@@ -55,9 +50,16 @@ final class RegionWriter {
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
   private final LongArrayList[] lists = columns(Block.LIST_COLUMNS);
   private final ByteWriter bytes = new ByteWriter();
-  private Map<ByteBuffer, Long> pooled = new HashMap<>();
-  private ListHead.@Nullable Key blockKey;
-  private long poolAt;
+  private @Nullable OpenBlock open;
+
+  /** The block being written, and the key of its first list. */
+  private record OpenBlock(ListHead.Key key, PoolWriter pool) {
+    boolean takes(ListHead.Key other) {
+      return key.family() == other.family()
+          && key.labels() == other.labels()
+          && key.track().equals(other.track());
+    }
+  }
 
   RegionWriter(FileOutput out, HeadWriter heads) {
     this.out = out;
@@ -74,27 +76,22 @@ final class RegionWriter {
   void add(ListHead head, ListCursor cursor) {
     ListHead.Key key = head.key();
     ListHead.Place place = head.place();
-    if (blockKey == null
-        || blockKey.family() != key.family()
-        || blockKey.labels() != key.labels()
-        || !blockKey.track().equals(key.track())
-        || regions[0].size() + lists[0].size() > BLOCK_ROWS) {
+    if (open == null || !open.takes(key) || regions[0].size() + lists[0].size() > BLOCK_ROWS) {
       endBlock();
-      blockKey = key;
-      poolAt = out.position();
-      out.write(bytes.clear().blob(null).segment());
+      open = new OpenBlock(key, new PoolWriter(out));
     }
+    PoolWriter pool = open.pool();
     for (int i = 0; i < head.size(); i++) {
       StoredRegion region = cursor.nextRegion();
       append(
           regions, region.start() - place.start(), region.end() - region.start(), region.strand());
       for (int field = 0; field < details.length; field++) {
-        details[field].add(pool(region.details()[field]));
+        details[field].add(pool.add(region.details()[field]));
       }
     }
     append(beyond, head.beyond().numbers());
     for (int slot = 0; slot < Beyond.NAMES; slot++) {
-      beyond[Beyond.NUMBERS + slot].add(pool(head.beyond().names()[slot]));
+      beyond[Beyond.NUMBERS + slot].add(pool.add(head.beyond().names()[slot]));
     }
     append(
         lists,
@@ -102,7 +99,7 @@ final class RegionWriter {
         key.generation(),
         key.ordinal(),
         regions[0].size(),
-        pool(FieldBytes.encode(place.chrom())),
+        pool.add(FieldBytes.encode(place.chrom())),
         place.start(),
         place.end() - place.start(),
         place.halo());
@@ -114,29 +111,13 @@ final class RegionWriter {
     }
   }
 
-  private long pool(byte @Nullable [] blob) {
-    if (blob == null) {
-      return 0;
-    }
-    Long known = pooled.get(ByteBuffer.wrap(blob));
-    if (known != null) {
-      return known;
-    }
-    long offset = out.position() - poolAt;
-    out.write(bytes.clear().blob(blob).segment());
-    if (offset < SHARED_POOL_BYTES) {
-      pooled.put(ByteBuffer.wrap(blob), offset);
-    }
-    return offset;
-  }
-
   private void endBlock() {
-    if (blockKey == null) {
+    if (open == null) {
       return;
     }
     int lastSample = (int) lists[0].get(lists[0].size() - 1);
     var header = ByteBuffer.allocate(Block.HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    header.putLong(poolAt).putLong(out.position());
+    header.putLong(open.pool().start()).putLong(out.position());
     for (LongArrayList[] columns : List.of(details, beyond)) {
       MemorySegment table = PackedColumn.takeTable(columns);
       header.putInt((int) table.byteSize());
@@ -145,8 +126,7 @@ final class RegionWriter {
     header.putInt(lists[0].size()).putInt(regions[0].size());
     bytes.clear().raw(MemorySegment.ofArray(header.array()));
     bytes.raw(PackedColumn.takeTable(regions)).raw(PackedColumn.takeTable(lists));
-    heads.add(blockKey, lastSample, bytes.segment());
-    pooled = new HashMap<>();
+    heads.add(open.key(), lastSample, bytes.segment());
   }
 
   void finish() {

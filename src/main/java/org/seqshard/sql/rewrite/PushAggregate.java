@@ -17,6 +17,7 @@ import org.seqshard.sql.scan.Condition;
 import org.seqshard.sql.scan.ScanColumn;
 import org.seqshard.sql.scan.ScanRel;
 import org.seqshard.sql.scan.Side;
+import org.seqshard.table.ColumnType;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Measure;
 
@@ -63,7 +64,7 @@ record PushAggregate() implements Rewrite {
     // A scan would split the rows that have no nearest locus by their contigs.
     return !(column.is(Field.SCORE)
         || column.is(Field.ATTRIBUTES)
-        || column instanceof ScanColumn.NearestLocus);
+        || (column instanceof ScanColumn.Nearest && column.type() == ColumnType.LOCUS));
   }
 
   /** Without GROUP BY, SQL gives one row even where the scan gives none. */
@@ -118,6 +119,7 @@ record PushAggregate() implements Rewrite {
     Side side = view.spec().left();
     return !side.matches()
         && view.spec().join() == null
+        && keys.stream().noneMatch(ScanColumn.Nearest.class::isInstance)
         && (keys.stream().anyMatch(key -> key.is(Field.TRACK))
             || side.conditions().stream()
                 .anyMatch(c -> c instanceof Condition.In in && in.namesOneTrack()));

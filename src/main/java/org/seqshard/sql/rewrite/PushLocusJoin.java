@@ -56,7 +56,7 @@ record PushLocusJoin(Slots slots) implements Rewrite {
       FitSpec fit = fit(view, condition);
       if (fit != null) {
         conditions.remove(condition);
-        var second = new ScanSpec.Join((swap ? left : right).spec().left(), fit, false);
+        var second = new ScanSpec.Join((swap ? left : right).spec().left(), fit);
         var scan =
             new ScanRel(
                 join.getCluster(),

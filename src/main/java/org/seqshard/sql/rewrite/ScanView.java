@@ -1,7 +1,9 @@
 package org.seqshard.sql.rewrite;
 
 import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
@@ -74,6 +76,29 @@ record ScanView(ScanRel scan, List<RexNode> conjuncts, List<RexNode> projects) {
         return projects.get(ref.getIndex());
       }
     }.apply(expressions);
+  }
+
+  /** The operators, with a column of the scan in place of each call for which one is given. */
+  RelNode withColumnsFor(Function<RexCall, @Nullable ScanColumn> columnFor) {
+    List<ScanColumn> columns = new ArrayList<>(spec().columns());
+    var toColumns =
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall call) {
+            ScanColumn column = columnFor.apply(call);
+            if (column == null) {
+              return super.visitCall(call);
+            }
+            if (!columns.contains(column)) {
+              columns.add(column);
+            }
+            return new RexInputRef(columns.indexOf(column), call.getType());
+          }
+        };
+    List<RexNode> newConjuncts = toColumns.apply(conjuncts);
+    List<RexNode> newProjects = toColumns.apply(projects);
+    var wider = new ScanRel(scan.getCluster(), spec().withColumns(columns));
+    return new ScanView(wider, newConjuncts, newProjects).toOperators();
   }
 
   RelNode toOperators() {

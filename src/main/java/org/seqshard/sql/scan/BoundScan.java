@@ -11,10 +11,13 @@ import org.seqshard.plan.Dataset;
 import org.seqshard.plan.Engine;
 import org.seqshard.sql.scan.ScanColumn.Flag;
 import org.seqshard.table.Column;
+import org.seqshard.table.ColumnType;
 import org.seqshard.table.RowBatch;
 import org.seqshard.table.RowSource;
 import org.seqshard.table.TextTable;
 import org.seqshard.wire.Field;
+import org.seqshard.wire.Filter;
+import org.seqshard.wire.Fit;
 import org.seqshard.wire.Join;
 import org.seqshard.wire.Measure;
 import org.seqshard.wire.Output;
@@ -34,27 +37,27 @@ public final class BoundScan {
   private record Part(Scan scan, int trueFlags) {}
 
   private final List<ScanColumn> columns;
-  private final List<ScanColumn.Plain> outputs = new ArrayList<>();
+  private final List<Output> outputs = new ArrayList<>();
+
+  /** For each column, where among the outputs those are that make it. */
+  private final List<int[]> places = new ArrayList<>();
+
   private final List<Measure> measures = new ArrayList<>();
   private final List<Flag> flags = new ArrayList<>();
+  private final List<Filter.TrackTest> nearest = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
 
   public BoundScan(ScanSpec spec, Bindings bindings) {
     columns = spec.columns();
     for (ScanColumn column : columns) {
       switch (column) {
-        case ScanColumn.Plain plain -> addOutput(plain);
-        case ScanColumn.Locus(var right) ->
-            LOCUS_FIELDS.forEach(field -> addOutput(new ScanColumn.Plain(field, right)));
-        case ScanColumn.NearestLocus _ -> {
-          addOutput(new ScanColumn.Plain(Field.SAMPLE, false));
-          addOutput(new ScanColumn.Plain(Field.CHROM, false));
-          addOutput(new ScanColumn.Plain(Field.CHROM_START, true));
-          addOutput(new ScanColumn.Plain(Field.CHROM_END, true));
-        }
         case Flag flag -> flags.add(flag);
         case ScanColumn.Total(var measure) -> measures.add(measure);
+        default -> {}
       }
+      List<Output> needed = outputsOf(column, bindings);
+      needed.stream().filter(output -> !outputs.contains(output)).forEach(outputs::add);
+      places.add(needed.stream().mapToInt(outputs::indexOf).toArray());
     }
     for (int trueFlags = 0; trueFlags < 1 << flags.size(); trueFlags++) {
       Scan scan = bind(narrowed(spec, trueFlags), bindings);
@@ -64,10 +67,35 @@ public final class BoundScan {
     }
   }
 
-  private void addOutput(ScanColumn.Plain column) {
-    if (!outputs.contains(column)) {
-      outputs.add(column);
+  private List<Output> outputsOf(ScanColumn column, Bindings bindings) {
+    return switch (column) {
+      case ScanColumn.Plain(var field, var right) -> List.of(output(field, right));
+      case ScanColumn.Locus(var right) ->
+          LOCUS_FIELDS.stream().map(field -> output(field, right)).toList();
+      case ScanColumn.Nearest(var test, var type) -> outputsOfNearest(test.bind(bindings), type);
+      case Flag _, ScanColumn.Total _ -> List.of();
+    };
+  }
+
+  private static Output output(Field field, boolean right) {
+    return Output.newBuilder().setField(field).setRight(right).build();
+  }
+
+  private List<Output> outputsOfNearest(Filter.TrackTest test, ColumnType type) {
+    if (!nearest.contains(test)) {
+      nearest.add(test);
     }
+    Output.Builder region = Output.newBuilder().setRight(true).setNearest(nearest.indexOf(test));
+    return switch (type) {
+      case TEXT -> List.of(region.setField(Field.NAME).build());
+      case INTEGER -> List.of(region.setField(Field.DISTANCE).build());
+      default ->
+          List.of(
+              output(Field.SAMPLE, false),
+              output(Field.CHROM, false),
+              region.setField(Field.CHROM_START).build(),
+              region.setField(Field.CHROM_END).build());
+    };
   }
 
   private ScanSpec narrowed(ScanSpec spec, int trueFlags) {
@@ -97,18 +125,18 @@ public final class BoundScan {
         return null;
       }
       samples.and(bounds.samples(new Condition.All(join.right().conditions())));
-      scan.setJoin(
-          Join.newBuilder()
-              .setRight(right)
-              .setFit(join.fit().bind(bindings))
-              .setNearest(join.nearest()));
+      scan.setJoin(Join.newBuilder().setRight(right).setFit(join.fit().bind(bindings)));
     }
     if (left == null || samples.isEmpty()) {
       return null;
     }
-    for (ScanColumn.Plain output : outputs) {
-      scan.addOutputs(Output.newBuilder().setField(output.field()).setRight(output.right()));
+    for (Filter.TrackTest test : nearest) {
+      scan.getJoinBuilder()
+          .addNearest(test)
+          .setFit(FitSpec.anywhere(Fit.Strands.ANY).bind(bindings));
+      scan.getJoinBuilder().getRightBuilder().getRegionsBuilder().addTracks(test.getTrack());
     }
+    scan.addAllOutputs(outputs);
     return scan.setLeft(left).setSamples(Dataset.toBytes(samples)).build();
   }
 
@@ -148,14 +176,17 @@ public final class BoundScan {
   private RowBatch arrange(RowBatch batch, int trueFlags) {
     List<Column> arranged = new ArrayList<>(columns.size());
     for (ScanColumn column : columns) {
+      int[] at = places.get(arranged.size());
       arranged.add(
           switch (column) {
-            case ScanColumn.Plain _ when column.is(Field.DISTANCE) ->
-                ofNearest(batch, output(batch, Field.DISTANCE, true), Field.DISTANCE);
-            case ScanColumn.Plain(var field, var right) -> output(batch, field, right);
-            case ScanColumn.Locus(var right) -> loci(batch, right, right);
-            case ScanColumn.NearestLocus _ ->
-                ofNearest(batch, loci(batch, false, true), Field.CHROM_START);
+            case ScanColumn.Plain _ -> batch.columns().get(at[0]);
+            case ScanColumn.Locus _ -> loci(batch, at);
+            case ScanColumn.Nearest(_, var type) ->
+                switch (type) {
+                  case TEXT -> batch.columns().get(at[0]);
+                  case INTEGER -> nullWhereNegative(batch, at[0], batch.columns().get(at[0]));
+                  default -> nullWhereNegative(batch, at[2], loci(batch, at));
+                };
             case Flag flag -> constant(isTrue(flag, trueFlags), batch.rows());
             case ScanColumn.Total(var measure) ->
                 batch.columns().get(outputs.size() + measures.indexOf(measure));
@@ -164,23 +195,19 @@ public final class BoundScan {
     return new RowBatch(batch.rows(), arranged);
   }
 
-  private Column output(RowBatch batch, Field field, boolean right) {
-    return batch.columns().get(outputs.indexOf(new ScanColumn.Plain(field, right)));
-  }
-
   /** A locus has no strand in SQL, so that the two hits of a palindrome are one locus. */
-  private Column loci(RowBatch batch, boolean contigOfRight, boolean right) {
+  private static Column loci(RowBatch batch, int[] at) {
     return new Column.Loci(
-        (Column.Coded) output(batch, Field.SAMPLE, contigOfRight),
-        (Column.Coded) output(batch, Field.CHROM, contigOfRight),
-        (Column.Longs) output(batch, Field.CHROM_START, right),
-        (Column.Longs) output(batch, Field.CHROM_END, right),
+        (Column.Coded) batch.columns().get(at[0]),
+        (Column.Coded) batch.columns().get(at[1]),
+        (Column.Longs) batch.columns().get(at[2]),
+        (Column.Longs) batch.columns().get(at[3]),
         new Column.Coded(new int[batch.rows()], NO_STRAND));
   }
 
-  /** The values, but null where a negative number in the field says that no region is nearest. */
-  private Column ofNearest(RowBatch batch, Column values, Field field) {
-    long[] numbers = ((Column.Longs) output(batch, field, true)).values();
+  /** An engine's integers cannot be null, so a negative one says that no region is nearest. */
+  private static Column nullWhereNegative(RowBatch batch, int integers, Column values) {
+    long[] numbers = ((Column.Longs) batch.columns().get(integers)).values();
     @Nullable Object[] boxed = new Object[batch.rows()];
     Arrays.setAll(boxed, row -> numbers[row] < 0 ? null : values.get(row));
     return new Column.Boxed(boxed);

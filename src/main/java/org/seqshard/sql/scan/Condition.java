@@ -3,6 +3,7 @@ package org.seqshard.sql.scan;
 import java.util.List;
 import java.util.function.Predicate;
 import org.seqshard.wire.Field;
+import org.seqshard.wire.Filter;
 
 /** A two-valued condition on one row of a scan. Only leaves are negated. */
 public sealed interface Condition {
@@ -35,7 +36,14 @@ public sealed interface Condition {
   record Tagged(Operand tag) implements Condition {}
 
   /** Some region of the track fits the row. */
-  record TrackTest(Operand track, FitSpec fit) implements Condition {}
+  record TrackTest(Operand track, FitSpec fit) implements Condition {
+    Filter.TrackTest bind(Bindings bindings) {
+      return Filter.TrackTest.newBuilder()
+          .setTrack(track.text(bindings))
+          .setFit(fit.bind(bindings))
+          .build();
+    }
+  }
 
   default boolean everyLeaf(Predicate<Condition> test) {
     return switch (this) {

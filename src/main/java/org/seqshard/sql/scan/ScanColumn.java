@@ -16,11 +16,15 @@ public sealed interface ScanColumn {
   /** Whether the row passes a test. */
   record Flag(Condition.TrackTest test, boolean right) implements ScanColumn {}
 
-  /** The locus of the region that a nearest join gives, or null if there is none. */
-  record NearestLocus() implements ScanColumn {
+  /**
+   * Of the nearest region that passes a test; null if none does. Only for a scan without a join.
+   *
+   * @param type LOCUS for its locus, TEXT for its name, or INTEGER for its distance
+   */
+  record Nearest(Condition.TrackTest test, ColumnType type) implements ScanColumn {
     @Override
     public boolean right() {
-      return true;
+      return false;
     }
   }
 
@@ -40,7 +44,7 @@ public sealed interface ScanColumn {
       case Plain plain -> new Plain(plain.field(), true);
       case Locus _ -> new Locus(true);
       case Flag flag -> new Flag(flag.test(), true);
-      case NearestLocus _, Total _ -> throw new IllegalStateException(name() + " is not joined");
+      case Nearest _, Total _ -> throw new IllegalStateException(name() + " is not joined");
     };
   }
 
@@ -52,18 +56,19 @@ public sealed interface ScanColumn {
     return switch (this) {
       case Plain plain -> plain.field().name().toLowerCase(Locale.ROOT);
       case Locus _ -> "locus";
-      case NearestLocus _ -> "nearest";
+      case Nearest nearest ->
+          switch (nearest.type()) {
+            case TEXT -> "nearest_name";
+            case INTEGER -> "distance";
+            default -> "nearest";
+          };
       case Flag _ -> "track_test";
       case Total total -> total.measure().name().toLowerCase(Locale.ROOT);
     };
   }
 
   default boolean nullable() {
-    return is(Field.NAME)
-        || is(Field.TYPE)
-        || is(Field.SCORE)
-        || is(Field.DISTANCE)
-        || this instanceof NearestLocus;
+    return is(Field.NAME) || is(Field.TYPE) || is(Field.SCORE) || this instanceof Nearest;
   }
 
   default ColumnType type() {
@@ -75,7 +80,8 @@ public sealed interface ScanColumn {
             case ATTRIBUTES -> ColumnType.MAP;
             default -> ColumnType.TEXT;
           };
-      case Locus _, NearestLocus _ -> ColumnType.LOCUS;
+      case Locus _ -> ColumnType.LOCUS;
+      case Nearest nearest -> nearest.type();
       case Flag _ -> ColumnType.BOOLEAN;
       case Total _ -> ColumnType.INTEGER;
     };

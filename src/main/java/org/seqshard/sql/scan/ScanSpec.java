@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.Field;
-import org.seqshard.wire.Fit;
 
 /**
  * A scan whose values are still to be filled in. Immutable, and shared by the queries of a shape.
@@ -42,13 +41,7 @@ public record ScanSpec(Side left, @Nullable Join join, List<ScanColumn> columns)
           ATTRIBUTES);
 
   /** The right side, and how a left row must lie to a right row. */
-  public record Join(Side right, FitSpec fit, boolean nearest) {
-    /** Pairs each row with the track's nearest region. */
-    public static Join toNearest(Operand track, Fit.Strands strands) {
-      Side regions = Side.whole(false).where(new Condition.In(TRACK, track, true));
-      return new Join(regions, FitSpec.anywhere(strands), true);
-    }
-  }
+  public record Join(Side right, FitSpec fit) {}
 
   private static ScanSpec table(boolean matches, Field... fields) {
     Stream<ScanColumn> plain = Stream.of(fields).map(field -> new ScanColumn.Plain(field, false));
@@ -64,8 +57,7 @@ public record ScanSpec(Side left, @Nullable Join join, List<ScanColumn> columns)
 
   public ScanSpec withSide(boolean right, Side side) {
     return right
-        ? new ScanSpec(
-            left, new Join(side, Objects.requireNonNull(join).fit(), join.nearest()), columns)
+        ? new ScanSpec(left, new Join(side, Objects.requireNonNull(join).fit()), columns)
         : new ScanSpec(side, join, columns);
   }
 

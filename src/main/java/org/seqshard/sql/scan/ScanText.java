@@ -7,7 +7,6 @@ import java.util.stream.Collectors;
 import org.seqshard.plan.Dataset;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
-import org.seqshard.wire.Join;
 import org.seqshard.wire.MatchSource;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
@@ -21,13 +20,11 @@ public final class ScanText {
   public static List<String> lines(Scan scan, Dataset dataset) {
     List<String> lines = new ArrayList<>();
     lines.add(source(scan.getLeft()));
-    if (scan.hasJoin()) {
-      Join join = scan.getJoin();
-      String relation =
-          join.getNearest()
-              ? "with the nearest" + strands(join.getFit()) + " of the"
-              : fit(join.getFit());
-      lines.add("  " + relation + " " + source(join.getRight()));
+    for (Filter.TrackTest nearest : scan.getJoin().getNearestList()) {
+      lines.add("  with the nearest " + nearest.getTrack() + strands(nearest.getFit()));
+    }
+    if (scan.hasJoin() && scan.getJoin().getNearestCount() == 0) {
+      lines.add("  " + fit(scan.getJoin().getFit()) + " " + source(scan.getJoin().getRight()));
     }
     lines.add(
         "  in %,d of %,d samples"

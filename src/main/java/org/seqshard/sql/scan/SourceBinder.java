@@ -133,11 +133,7 @@ public final class SourceBinder {
               filter.setBetween(between(most.field(), 0, bounds.max(most, most.field())));
           case AtLeast least ->
               filter.setBetween(between(least.field(), bounds.min(least), Long.MAX_VALUE));
-          case TrackTest(var track, var fit) ->
-              filter.setTrackTest(
-                  Filter.TrackTest.newBuilder()
-                      .setTrack(track.text(bindings))
-                      .setFit(fit.bind(bindings)));
+          case TrackTest test -> filter.setTrackTest(test.bind(bindings));
         })
         .build();
   }
