@@ -21,7 +21,7 @@ Neighbouring ranges form a group, and a node holds whole groups. Suffixes are on
 | 1,000 | 4 | 32 | 250 / 31 | 1,203 | none seen | 0 |
 | 1,000, two ranges a node | 334 | 334 | 3 / 3 | | 0.9% | |
 
-On 20 real nodes sharing four cores of a busy machine, with 100 genomes of 5 Mb and the JIT held to its first tier, a census at 60 a second cost the nodes 22.7, 20.0 and 20.4 ms of CPU before `a1044bd`, and 15.3, 12.3 and 11.9 ms with it. Idle CPU is subtracted, and no checked answer was wrong. At that size a seek had called at most seven nodes, so this is the small end of the gain.
+On 20 real nodes sharing four cores of a busy machine, with 100 genomes of 5 Mb and the JIT held to its first tier, a census at 60 a second cost the nodes 22.7, 20.0 and 20.4 ms of CPU before `a1044bd`, and 15.3, 12.3 and 11.9 ms with it. Idle CPU is subtracted, and no checked answer was wrong. At that size about seven nodes covered the suffixes already, so this is the small end of the gain.
 
 Two other ways to form groups were weighed and not built. With **one large range for a group**, a merge or a move is a gigabyte, and four builders sort every batch. With **groups worked out from sizes**, stored nowhere, a merge that shrinks a range shifts a boundary and moves data.
 
@@ -51,7 +51,7 @@ We had assumed that copying is always the cheaper. It is for bins. For suffixes 
 
 **Joining nodes** pull for themselves. Only twice as many as a range has replicas may fetch it at once, in an order that differs by range, so copies triple in each round.
 
-On 12 real nodes with loads back to back, a replica that was paused over one commit was whole again at the next look, 2 s after it woke. Every range had three copies 24 s after a node was killed, 20 s of which is the wait below (one run).
+On 12 real nodes with loads back to back, a replica that was paused over one commit was whole again at the next look, 2 s after it woke. Every range had three copies within 25 s after a node was killed, 20 s of which is the wait below (one run).
 
 ## Copysets
 
