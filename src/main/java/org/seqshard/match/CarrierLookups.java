@@ -73,12 +73,15 @@ final class CarrierLookups {
   }
 
   private void finish(int i) {
-    if (events[i] >= 0) {
-      visits[i].core.carriers(events[i], carriers);
-      if (visits[i].keepSelected(carriers)) {
-        output.addCarriers(hits[i], visits[i], events[i], carriers);
-      }
+    if (events[i] >= 0 && findCarriers(i)) {
+      output.addCarriers(hits[i], visits[i], events[i], carriers);
     }
+  }
+
+  /** Returns whether any are selected. */
+  private boolean findCarriers(int i) {
+    visits[i].core.carriers(events[i], carriers);
+    return visits[i].keepSelected(carriers);
   }
 
   /** Returns whether any look-up needs positions. */
@@ -101,9 +104,14 @@ final class CarrierLookups {
 
   private void fetchPositions() {
     for (int i = 0; i < size; i++) {
-      if (events[i] >= 0 && needsPositions(i)) {
+      if (events[i] < 0 || !needsPositions(i)) {
+        continue;
+      }
+      if (findCarriers(i)) {
         visits[i].core.positions().fetchPlace(events[i], prefetch);
         visits[i].fetchPositions(prefetch);
+      } else {
+        events[i] = -1;
       }
     }
   }

@@ -10,6 +10,9 @@ import org.seqshard.store.BitPacking;
  * a number that the part has not checked.
  */
 final class Packed {
+  /** Of a longer stretch, a reader is unlikely to need most, and would pay to have it checked. */
+  private static final int MOST_BITS_FETCHED = 1024 * Byte.SIZE;
+
   private final Part part;
   private final MemorySegment body;
   private final long firstBit;
@@ -83,7 +86,8 @@ final class Packed {
 
   /** Asks for the entries from one to another, both included. */
   void fetch(int first, int last, Prefetch prefetch) {
-    if (first <= last && (bit(first) < lowestChecked || bit(last) > highestChecked)) {
+    boolean known = bit(first) >= lowestChecked && bit(last) <= highestChecked;
+    if (!known && first <= last && bit(last) - bit(first) <= MOST_BITS_FETCHED) {
       part.fetch(bit(first) >>> 3, (bit(last + 1) - 1) >>> 3, prefetch);
     }
   }

@@ -19,9 +19,6 @@ final class Part {
   private static final int LINE_BYTES = 64;
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
 
-  /** Whoever reads further reads in order, which the CPU foresees by itself. */
-  private static final int MOST_PAGES_FETCHED = 4;
-
   private final StoredFile file;
   private final long start;
   private final long end;
@@ -63,8 +60,7 @@ final class Part {
   }
 
   void fetch(long first, long last, Prefetch prefetch) {
-    int lastPage = Math.min(page(last), page(first) + MOST_PAGES_FETCHED - 1);
-    for (int page = page(first); page <= lastPage; page++) {
+    for (int page = page(first); page <= page(last); page++) {
       if (!Bits.get(checkedPages, page)) {
         prefetch.add(this, page);
       }
