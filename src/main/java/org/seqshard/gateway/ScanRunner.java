@@ -10,7 +10,7 @@ import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
-import org.seqshard.shard.LongBytes;
+import org.seqshard.shard.CandidateCodec;
 import org.seqshard.shard.RowCodec;
 import org.seqshard.table.RowBatch;
 import org.seqshard.table.RowSource;
@@ -103,7 +103,7 @@ final class ScanRunner {
     var found = new LongArrayList();
     try (var scatter = new Scatter(plan.seek(), context)) {
       for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
-        found.add(LongBytes.unpack(reply.getCandidates()));
+        CandidateCodec.unpack(reply.getCandidates(), found);
         if (reply.getOverflow() || found.size() > plan.maxCandidates()) {
           return Optional.empty();
         }
@@ -129,7 +129,7 @@ final class ScanRunner {
       while (to < candidates.length && Candidate.key(candidates[to]) < endKey) {
         to++;
       }
-      needs.add(Need.of(route, LongBytes.pack(candidates, from, to)));
+      needs.add(Need.of(route, CandidateCodec.pack(candidates, from, to)));
     }
     return needs;
   }

@@ -1,7 +1,7 @@
 package org.seqshard.shard;
 
-import com.google.protobuf.ByteString;
-import java.util.Comparator;
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.seqshard.common.Cancellation;
@@ -37,13 +37,12 @@ final class BinScanner {
     }
   }
 
-  /** Each range's candidates are sorted and ranges do not overlap, so joining them sorts all. */
+  /** The ranges may come in any order, but a sort of a few ascending runs only merges them. */
   private static long[] candidates(List<Target> targets) {
-    List<ByteString> parts =
-        targets.stream()
-            .map(target -> target.read().getItems())
-            .sorted(Comparator.comparingLong(LongBytes::first))
-            .toList();
-    return LongBytes.unpack(ByteString.copyFrom(parts));
+    var candidates = new LongArrayList();
+    targets.forEach(target -> CandidateCodec.unpack(target.read().getItems(), candidates));
+    long[] sorted = candidates.toArray();
+    Arrays.sort(sorted);
+    return sorted;
   }
 }

@@ -7,22 +7,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 
-/** Look-ups and candidates as they travel: little-endian longs, copied in bulk. */
+/** Look-ups as they travel: little-endian longs, copied in bulk. */
 public final class LongBytes {
   private LongBytes() {}
 
-  public static ByteString pack(long[] values, int from, int to) {
-    var bytes = ByteBuffer.allocate((to - from) * Long.BYTES).order(LITTLE_ENDIAN);
-    bytes.asLongBuffer().put(values, from, to - from);
-    return UnsafeByteOperations.unsafeWrap(bytes.array());
-  }
-
   public static ByteString pack(LongArrayList values) {
-    return pack(values.buffer, 0, values.size());
-  }
-
-  static long first(ByteString bytes) {
-    return bytes.asReadOnlyByteBuffer().order(LITTLE_ENDIAN).getLong();
+    var bytes = ByteBuffer.allocate(values.size() * Long.BYTES).order(LITTLE_ENDIAN);
+    bytes.asLongBuffer().put(values.buffer, 0, values.size());
+    return UnsafeByteOperations.unsafeWrap(bytes.array());
   }
 
   public static long[] unpack(ByteString bytes) {

@@ -1,6 +1,7 @@
 package org.seqshard.shard;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Pattern;
@@ -60,6 +61,10 @@ final class Seeker {
 
   synchronized ShardReply.Builder answer() {
     var reply = ShardReply.newBuilder();
-    return overflow ? reply.setOverflow(true) : reply.setCandidates(LongBytes.pack(found));
+    if (overflow) {
+      return reply.setOverflow(true);
+    }
+    Arrays.sort(found.buffer, 0, found.size());
+    return reply.setCandidates(CandidateCodec.pack(found.buffer, 0, found.size()));
   }
 }

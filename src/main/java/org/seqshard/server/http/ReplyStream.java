@@ -50,11 +50,12 @@ final class ReplyStream extends OutputStream {
   @Override
   public void write(byte[] source, int from, int length) {
     bytes += length;
-    if (heldBytes + length > HELD_BYTES) {
+    boolean worthAChunk = started && length > HELD_BYTES / 2;
+    if (heldBytes + length > HELD_BYTES || (worthAChunk && heldBytes > 0)) {
       sendChunk(held, 0, heldBytes);
       heldBytes = 0;
     }
-    if (length > HELD_BYTES) {
+    if (length > HELD_BYTES || worthAChunk) {
       sendChunk(source, from, length);
       return;
     }
