@@ -172,10 +172,12 @@ final class Anchors {
   /** The low bit of each base of the first word at which such a 32-mer starts. */
   private static long palindromes(long first, long second, int pairs) {
     long complementary = -1;
-    for (int pair = 0; pair < pairs; pair++) {
-      complementary &=
+    // A constant number of turns lets the compiler unroll the loop and fix its shifts.
+    for (int pair = 0; pair < MOST_PAIRS; pair++) {
+      long differing =
           Bases.join(first, second, WINDOW / 2 - 1 - pair)
               ^ Bases.join(first, second, WINDOW / 2 + pair);
+      complementary &= pair < pairs ? differing : -1;
     }
     return complementary & complementary >>> 1 & Bases.LOW_BITS;
   }
