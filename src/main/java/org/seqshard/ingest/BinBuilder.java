@@ -1,5 +1,6 @@
 package org.seqshard.ingest;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -63,7 +64,9 @@ final class BinBuilder {
     Site site = sites.of(task.getBuild());
     var result = TaskResult.newBuilder();
     for (List<Range> ranges : Lists.partition(task.getRangesList(), RANGES_A_PULL)) {
+      var pulling = Stopwatch.createStarted();
       try (var slices = new StagedSlices(task.getBuild(), ranges, task.getSuppliesList(), parts)) {
+        result.setPullMillis(result.getPullMillis() + pulling.elapsed().toMillis());
         InParallel.sideBySide(
                 ranges, range -> workers.run(() -> build(range, slices.of(range), task, site)))
             .forEach(built -> report(built, site, result));

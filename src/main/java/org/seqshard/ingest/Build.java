@@ -1,15 +1,20 @@
 package org.seqshard.ingest;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
+import org.seqshard.common.InParallel;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.ingest.Shuffle.Done;
@@ -21,9 +26,14 @@ import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.Supply;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One try at making and copying the files of a new version. Any failure ends it. */
 final class Build {
+  private static final Logger LOG = LoggerFactory.getLogger(Build.class);
+
+  private final Map<String, Long> millisByStep = Collections.synchronizedMap(new LinkedHashMap<>());
   private final Tools tools;
   private final long id;
   private final CatalogState parent;
@@ -52,11 +62,31 @@ final class Build {
   CommitVersion run(BinTask task) {
     boolean first = parent.ranges().isEmpty();
     List<Range> ranges = first ? firstBinRanges() : parent.ranges(RangeKind.BIN_RANGE);
-    List<Done> bins = buildBins(crew.builders(ranges), task);
-    List<Made> made = new ArrayList<>();
-    bins.forEach(built -> made.addAll(built.made()));
-    made.addAll(sortSuffixes(bins, first));
-    return copy(made, first || task.getPurge());
+    boolean allNew = first || task.getPurge();
+    List<Done> bins = timed("bins", () -> buildBins(crew.builders(ranges), task));
+    List<Made> binFiles = bins.stream().flatMap(done -> done.made().stream()).toList();
+    List<Supplier<CommitVersion>> branches =
+        List.of(
+            () -> {
+              List<Made> runs = timed("suffixes", () -> sortSuffixes(bins, first));
+              return timed("suffix copies", () -> copy(runs, allNew));
+            },
+            () -> timed("bin copies", () -> copy(binFiles, allNew)));
+    var commit = CommitVersion.newBuilder();
+    InParallel.sideBySide(branches, Supplier::get).reversed().forEach(commit::mergeFrom);
+    LOG.info(
+        "Build {} took, in ms: {}. The longest pull, within bins, took {}.",
+        id,
+        millisByStep,
+        bins.stream().mapToLong(done -> done.result().getPullMillis()).max().orElse(0));
+    return commit.build();
+  }
+
+  private <T> T timed(String step, Supplier<T> work) {
+    var watch = Stopwatch.createStarted();
+    T result = work.get();
+    millisByStep.put(step, watch.elapsed().toMillis());
+    return result;
   }
 
   private List<Range> firstBinRanges() {
