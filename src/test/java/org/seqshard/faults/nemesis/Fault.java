@@ -105,7 +105,8 @@ public enum Fault {
         scene.lingerUpTo(4);
       }
       case FLIP_BITS -> {
-        Damage.flipSilently(victim, 12, scene.random());
+        // Most of a busy node's files are merged away already, and await clean-up.
+        Damage.flipSilently(victim, 300, scene.random());
         scene.lingerUpTo(10);
       }
       case FLOOD -> Plots.flood(scene);
