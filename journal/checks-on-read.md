@@ -55,3 +55,5 @@ The `stat` before each reply is gone. It caught only what the checks now catch, 
 ## The test
 
 A single flipped bit seldom lands where a query reads, so random flips under SQL would pass on a broken reader. `SilentDamageTest` records the requests that some queries send to a shard, and replays each with one block of one file damaged, mostly in every byte. It failed within 60 ms on the suffix reader that had no checks yet.
+
+The harness's `FLIP_BITS` does the same to real nodes. Its first form damaged 12 files at a time, and 29 faults of it and `DAMAGE_FILES` showed only 39 damaged files in the logs: most files on a busy node await clean-up. With 300 at a time, a build whose block check was switched off gave 80 wrong answers of 3,538 in three faults. The real build gave none of 8,566 in six, and no query failed.

@@ -23,6 +23,8 @@ The last check was of commit 5857fe2, with new seeds (9001 to 9006) in six runs 
 - **One run of the reference for each query text.** Every row of the queries used depends on one sample only. The reference runs once over every form that any sample ever had, and a version's answer is a sum of row hashes. Aggregates across samples are left to the SQL tests.
 - **Power loss is a copy of a mounted ext4 image.** The image holds what was written to the device and not what was only cached. SIGKILL alone loses nothing, so it could not catch a missing sync.
 - **Partitions are routing rules between namespaces.** The packets vanish at a router, so neither end gets an error.
+- **A kill at a file's step stands in for a crash test with the real catalog.** The tests that crash at every step use a catalog in memory, so that they are quick and repeatable. `KILL_AT_A_FILE` samples such steps with real processes and Raft, and does not enumerate them.
+- **A flood must outgrow the queue.** 280 clients were never refused. With 1,380, one flood of two had 278 refusals, and no other user's query failed.
 
 ## What it missed, and wrong guesses
 
