@@ -1,5 +1,6 @@
 package org.seqshard.shard;
 
+import org.jspecify.annotations.Nullable;
 import org.seqshard.table.GroupTotals;
 import org.seqshard.table.RowBatch;
 import org.seqshard.wire.Scan;
@@ -9,16 +10,30 @@ import org.seqshard.wire.ShardReply;
 public final class Totals {
   private final GroupTotals groups;
 
+  /** The first batch, until a second comes. Alone it needs no summing. */
+  private @Nullable RowBatch only;
+
+  private boolean started;
+
   public Totals(Scan scan) {
     this.groups = new GroupTotals(scan.getOutputsCount(), scan.getMeasuresCount());
   }
 
   public synchronized void add(RowBatch batch) {
+    if (!started) {
+      started = true;
+      only = batch;
+      return;
+    }
+    if (only != null) {
+      groups.add(only);
+      only = null;
+    }
     groups.add(batch);
   }
 
   public synchronized ShardReply.Builder answer() {
-    RowBatch all = groups.rows(Integer.MAX_VALUE).next();
+    RowBatch all = only != null ? only : groups.rows(Integer.MAX_VALUE).next();
     var reply = ShardReply.newBuilder();
     return all == null ? reply : reply.setRows(RowCodec.pack(all));
   }

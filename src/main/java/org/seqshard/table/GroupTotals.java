@@ -17,6 +17,9 @@ public final class GroupTotals {
   /** Keeps one query's groups to some 100 MB of the heap. */
   public static final int MAX_GROUPS = 2_000_000;
 
+  /** A lone key below this, as a sample id is, finds its group without hashing. */
+  private static final int SMALL_KEYS = 1 << 17;
+
   private final int keys;
   private final int width;
   private final LongConsumer hold;
@@ -27,6 +30,9 @@ public final class GroupTotals {
 
   /** Open addressing; a slot holds a group's number plus one. */
   private int[] slots = new int[64];
+
+  /** Like a slot, for each small key. */
+  private int[] bySmallKey = {};
 
   private int groups;
 
@@ -83,12 +89,41 @@ public final class GroupTotals {
       values[c] =
           c < keys ? codes.get(c).encode(column, batch.rows()) : ((Column.Longs) column).values();
     }
-    for (int row = 0; row < batch.rows(); row++) {
-      int at = width * groupOf(values, row);
-      for (int c = keys; c < width; c++) {
-        cells[at + c] += values[c][row];
+    // The groups within a batch are mostly distinct.
+    reserve(batch.rows());
+    int[] groupOfRow = new int[batch.rows()];
+    for (int row = 0; row < groupOfRow.length; row++) {
+      long key = keys == 1 ? values[0][row] : -1;
+      groupOfRow[row] = key >= 0 && key < SMALL_KEYS ? groupOf((int) key) : groupOf(values, row);
+    }
+    for (int c = keys; c < width; c++) {
+      for (int row = 0; row < groupOfRow.length; row++) {
+        cells[groupOfRow[row] * width + c] += values[c][row];
       }
     }
+  }
+
+  private int groupOf(int smallKey) {
+    if (smallKey >= bySmallKey.length) {
+      bySmallKey = Arrays.copyOf(bySmallKey, Math.min(SMALL_KEYS, 4 * (smallKey + 16)));
+    }
+    if (bySmallKey[smallKey] == 0) {
+      int group = newGroup();
+      cells[group * width] = smallKey;
+      bySmallKey[smallKey] = groups;
+    }
+    return bySmallKey[smallKey] - 1;
+  }
+
+  private int newGroup() {
+    if (groups == MAX_GROUPS) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "The query makes more than %,d groups. Group by fewer columns or select fewer samples."
+              .formatted(MAX_GROUPS));
+    }
+    reserve(groups + 1);
+    return groups++;
   }
 
   private int groupOf(long[][] values, int row) {
@@ -108,30 +143,34 @@ public final class GroupTotals {
         return group;
       }
     }
+    int group = newGroup();
     for (int c = 0; c < keys; c++) {
-      cells[groups * width + c] = values[c][row];
+      cells[group * width + c] = values[c][row];
     }
-    slots[slot] = ++groups;
-    if (2 * groups == slots.length) {
-      grow();
+    slots[slot] = groups;
+    if (2 * groups >= slots.length) {
+      growSlots();
     }
-    return groups - 1;
+    return group;
+  }
+
+  private void reserve(int wanted) {
+    if (wanted * width > cells.length) {
+      int size =
+          Math.clamp(4L * cells.length, wanted * width, Math.max(wanted, MAX_GROUPS) * width);
+      hold.accept((long) (size - cells.length) * Long.BYTES);
+      cells = Arrays.copyOf(cells, size);
+    }
   }
 
   private static long mix(long hash, long value) {
     return (Long.rotateLeft(hash, 23) + value) * 0x9E37_79B9_7F4A_7C15L;
   }
 
-  private void grow() {
-    if (groups >= MAX_GROUPS) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          "The query makes more than %,d groups. Group by fewer columns or select fewer samples."
-              .formatted(MAX_GROUPS));
-    }
-    hold.accept(3L * ((long) slots.length * Integer.BYTES + (long) cells.length * Long.BYTES));
-    slots = new int[slots.length * 4];
-    cells = Arrays.copyOf(cells, slots.length / 2 * width);
+  private void growSlots() {
+    int size = Math.max(4 * slots.length, Integer.highestOneBit(groups) * 4);
+    hold.accept((long) (size - slots.length) * Integer.BYTES);
+    slots = new int[size];
     int mask = slots.length - 1;
     for (int group = 0; group < groups; group++) {
       long hash = 0;

@@ -1,5 +1,6 @@
 package org.seqshard.table;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -54,6 +56,28 @@ class GroupTotalsTest {
       }
     }
     assertEquals(expected, actual, "seed " + seed);
+  }
+
+  @Test
+  void loneKeysAreSummedWhetherSmallLargeOrNegative() {
+    var random = new Random(4);
+    var totals = new GroupTotals(1, 1);
+    Map<Object, Long> expected = new LinkedHashMap<>();
+    for (int shift : new int[] {60, 50, 46, 0, 55, 46}) {
+      long[] keys = random.longs(3000).map(key -> key >> shift).toArray();
+      var column = new Column.Longs(keys);
+      totals.add(new RowBatch(keys.length, List.of(column, column)));
+      Arrays.stream(keys).forEach(key -> expected.merge(key, key, Long::sum));
+    }
+
+    RowBatch all = requireNonNull(totals.rows(Integer.MAX_VALUE).next());
+
+    assertEquals(
+        List.copyOf(expected.entrySet()),
+        IntStream.range(0, all.rows())
+            .mapToObj(
+                row -> Map.entry(all.columns().get(0).get(row), all.columns().get(1).get(row)))
+            .toList());
   }
 
   @Test
