@@ -31,6 +31,17 @@ final class Builds {
             .setId(draft.head.getIndex())
             .setBuilder(begin.getBuilder())
             .setStartedMillis(millis));
+    // Those ahead have let their turn pass, and join again if they still wait.
+    List<String> queue = List.copyOf(draft.head.getBuildQueueList());
+    int place = queue.indexOf(begin.getBuilder().getNode());
+    draft.head.clearBuildQueue();
+    draft.head.addAllBuildQueue(place < 0 ? List.of() : queue.subList(place + 1, queue.size()));
+  }
+
+  static void queue(Draft draft, String node) {
+    if (!draft.head.getBuildQueueList().contains(node)) {
+      draft.head.addBuildQueue(node);
+    }
   }
 
   static void end(Draft draft, long build) {

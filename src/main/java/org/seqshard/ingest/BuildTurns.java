@@ -1,9 +1,13 @@
 package org.seqshard.ingest;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import org.seqshard.catalog.Catalog;
+import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Outcome;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -13,12 +17,15 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.EndBuild;
 
 /**
- * Takes turns at the catalog's one build. A turn is taken from a node that is down; if that node
- * wakes, the catalog refuses its commit. Thread-safe.
+ * Takes turns at the catalog's one build, in order of arrival. A turn is taken from a node that is
+ * down; if that node wakes, the catalog refuses its commit. Thread-safe.
  */
 public final class BuildTurns {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
   private static final int MOST_WAITING = 64;
+
+  /** For each node ahead in the queue, which may be slow to hear of its turn or have given up. */
+  private static final Duration TURN_KEPT_FOR = Duration.ofSeconds(5);
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -68,32 +75,47 @@ public final class BuildTurns {
   }
 
   private long register() throws InterruptedException {
+    var unused = Stopwatch.createStarted();
     while (true) {
-      Optional<BuildRecord> running;
+      CatalogState state;
       // A pin fails where the voters are out of reach, and so ends the wait.
       try (var pin = catalog.pin()) {
-        running = pin.state().build();
+        state = pin.state();
       }
-      if (running.map(b -> isOwn(b) || calls.isGone(b.getBuilder().getNode())).orElse(true)) {
+      Optional<BuildRecord> running = state.build();
+      boolean free =
+          running.map(b -> isOwn(b) || calls.isGone(b.getBuilder().getNode())).orElse(true);
+      if (!free) {
+        unused.reset().start();
+      }
+      String self = catalog.self().getNode();
+      List<String> queue = state.head().getBuildQueueList();
+      long ahead =
+          queue.stream().takeWhile(n -> !n.equals(self)).filter(n -> !calls.isGone(n)).count();
+      if (free && unused.elapsed().compareTo(TURN_KEPT_FOR.multipliedBy(ahead)) >= 0) {
         var begin =
             BeginBuild.newBuilder()
                 .setBuilder(catalog.self())
                 .setTakeOver(running.map(BuildRecord::getId).orElse(0L));
-        switch (catalog.submit(Command.newBuilder().setBeginBuild(begin))) {
-          case Outcome.Done done -> {
-            return done.index();
-          }
-          case Outcome.Unknown(var reason) ->
-              throw new SeqshardException(ErrorCode.NO_QUORUM, reason);
-          case Outcome.Refused(var code, var reason) -> {
-            if (code != ErrorCode.CONFLICT) {
-              throw new SeqshardException(code, reason);
-            }
-          }
+        OptionalLong id = submit(Command.newBuilder().setBeginBuild(begin));
+        if (id.isPresent()) {
+          return id.getAsLong();
         }
+      } else if (!queue.contains(self)) {
+        var _ = submit(Command.newBuilder().setQueueBuild(self));
       }
       Thread.sleep(LOOK_EVERY);
     }
+  }
+
+  /** Returns the command's index, unless another got ahead of it. */
+  private OptionalLong submit(Command.Builder command) {
+    return switch (catalog.submit(command)) {
+      case Outcome.Done done -> OptionalLong.of(done.index());
+      case Outcome.Unknown(var reason) -> throw new SeqshardException(ErrorCode.NO_QUORUM, reason);
+      case Outcome.Refused(var code, _) when code == ErrorCode.CONFLICT -> OptionalLong.empty();
+      case Outcome.Refused(var code, var reason) -> throw new SeqshardException(code, reason);
+    };
   }
 
   /**

@@ -7,14 +7,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.Status;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.InputFile;
 import org.seqshard.formats.RegionOptions;
@@ -166,6 +172,34 @@ class ChangesTest {
         () -> cluster.commit(new Change(null, false, List.of("S"))));
     assertEquals(new Outcome(4, true), cluster.load(List.of(second)));
     cluster.assertHoldsExactly(List.of(tagged(first, "x"), second));
+  }
+
+  @Test
+  void nodesBuildInOrderOfArrival() {
+    List<String> order = new CopyOnWriteArrayList<>();
+    List<CompletableFuture<Void>> waiters = new ArrayList<>();
+    Function<LoadCluster.Node, Runnable> build =
+        node ->
+            () -> {
+              try (var _ = node.loads.turns().take()) {
+                order.add(node.name);
+              }
+            };
+    LoadCluster.Node eager = cluster.nodes.getFirst();
+    try (var _ = eager.loads.turns().take()) {
+      for (LoadCluster.Node node : List.of(cluster.nodes.get(2), cluster.nodes.get(1))) {
+        waiters.add(CompletableFuture.runAsync(build.apply(node), Thread::startVirtualThread));
+        assertTrue(
+            Patience.await(
+                Duration.ofMinutes(1),
+                () -> cluster.catalog.state().head().getBuildQueueList().contains(node.name)));
+      }
+    }
+
+    build.apply(eager).run();
+
+    waiters.forEach(CompletableFuture::join);
+    assertEquals(cluster.nodes.reversed().stream().map(node -> node.name).toList(), order);
   }
 
   @Test
