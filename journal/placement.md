@@ -47,6 +47,8 @@ The ranges with their lists of replicas take 30 kB at 1,000 nodes with the simul
 
 We had assumed that copying is always the cheaper. It is for bins. For suffixes each replica now repeats the merge, at a low priority and with no network, and the file's name, a hash of its content, shows that it got the same bytes. If too few do, the result is copied after all.
 
+A timeline of 100 machines showed two mistakes in this. All replicas repeated a merge at the same moment, so every node was at 100% for 4 s or more; each now first waits a random time, up to about ten times the merge's. And one lot chose both a range's builder and its merger, so the next build waited 10 s or more for a node that was merging while two other replicas idled. They are now taken from opposite ends of that order, with voters last.
+
 **A tree, directed by the writer.** It asks each replica to fetch from its parent, and so sees who is late and can go round them. If each node directed its own children, the writer would make three calls and not 250, but could not tell a paused child from one with a large subtree. Lateness is judged against the median, since file sizes and links vary too much for a fixed time. Three quarters must have the files before a commit goes on without the late, so that traffic never falls on a few. A late replica is back with one catalog entry for all its ranges.
 
 **Joining nodes** pull for themselves. Only twice as many as a range has replicas may fetch it at once, in an order that differs by range, so copies triple in each round.

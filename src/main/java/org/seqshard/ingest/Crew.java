@@ -80,13 +80,12 @@ final class Crew {
     Map<String, List<Range>> byBuilder = new LinkedHashMap<>();
     for (Range range : ranges) {
       Set<String> replicas = Set.copyOf(range.getReplicasList());
-      // The lot keeps a range with one builder, whose code is warm and whose connections stand.
       String builder =
           Collections.min(
               holders(range),
               Comparator.<String, Boolean>comparing(node -> !replicas.contains(node))
                   .thenComparingInt(load::count)
-                  .thenComparing(Placement.byLot(range.getId())));
+                  .thenComparing(placement.asBuilders(range)));
       load.add(builder);
       byBuilder.computeIfAbsent(builder, _ -> new ArrayList<>()).add(range);
     }

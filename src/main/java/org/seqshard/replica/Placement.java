@@ -32,6 +32,9 @@ public final class Placement {
 
   private static final int NODES_FOR_THREE_COPIES = 5;
 
+  /** In a smaller cluster, sparing the voters would heap the work on the few others. */
+  private static final int NODES_A_SPARED_VOTER = 4;
+
   private final CatalogState state;
   private final int members;
   private final int copies;
@@ -123,6 +126,21 @@ public final class Placement {
       spare(range, holders).ifPresent(holders::add);
     }
     return holders;
+  }
+
+  /** The best first. A range so keeps a builder whose code is warm and whose connections stand. */
+  public Comparator<String> asBuilders(Range range) {
+    return votersLast().thenComparing(byLot(range.getId()));
+  }
+
+  /** From the other end, since a builder that is merging holds up the next build. */
+  public Comparator<String> asMergers(Range range) {
+    return votersLast().thenComparing(byLot(range.getId()).reversed());
+  }
+
+  private Comparator<String> votersLast() {
+    boolean spared = members > NODES_A_SPARED_VOTER * state.voters().size();
+    return Comparator.comparing(node -> spared && state.voters().contains(node));
   }
 
   /** An order of nodes that differs by seed, and stays the same as other nodes come and go. */

@@ -1,9 +1,13 @@
 package org.seqshard.replica;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.store.FileStore;
@@ -17,6 +21,9 @@ import org.seqshard.wire.Recipe;
  * same.
  */
 final class Remakes {
+  /** About ten times what merging a byte takes. */
+  private static final long MOST_DELAY_NANOS_A_BYTE = 100;
+
   private final FileStore store;
   private final Semaphore turn = new Semaphore(1, true);
 
@@ -33,6 +40,7 @@ final class Remakes {
   void make(Recipe recipe) {
     turn.acquireUninterruptibly();
     try {
+      stagger(recipe.getOutput().getBytes());
       List<StoredFile> inputs = store.open(recipe.getInputsList());
       Optional<FileRef> made = SuffixRuns.merge(inputs, recipe.getLow(), recipe.getHigh(), store);
       if (!made.equals(Optional.of(recipe.getOutput()))) {
@@ -42,6 +50,15 @@ final class Remakes {
       }
     } finally {
       turn.release();
+    }
+  }
+
+  /** All replicas are asked at the same moment, but a query should find most of them idle. */
+  private static void stagger(long bytes) {
+    if (Foreground.isBusy()) {
+      long most = bytes * MOST_DELAY_NANOS_A_BYTE / Runtime.getRuntime().availableProcessors();
+      Uninterruptibles.sleepUninterruptibly(
+          Duration.ofNanos(ThreadLocalRandom.current().nextLong(most + 1)));
     }
   }
 }

@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Ranges;
 import org.seqshard.replica.Groups;
-import org.seqshard.replica.Placement;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
@@ -93,7 +92,7 @@ final class Rewrites {
     List<String> live = survey.live(range);
     return live.size() >= survey.placement().enoughOf(range.getReplicasCount())
         && live.size() >= survey.state().settings().getMinCopies()
-        && Collections.min(live, Placement.byLot(range.getId())).equals(survey.self());
+        && Collections.min(live, survey.placement().asMergers(range)).equals(survey.self());
   }
 
   /** The ranges over the limit, and the largest others while the nodes have too few to share. */

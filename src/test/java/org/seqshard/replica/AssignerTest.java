@@ -8,6 +8,8 @@ import static org.seqshard.wire.RangeKind.BIN_RANGE;
 import static org.seqshard.wire.RangeKind.SUFFIX_RANGE;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
@@ -108,6 +110,19 @@ class AssignerTest {
     cluster.settle();
 
     assertEquals(before, cluster.teams(SUFFIX_RANGE));
+  }
+
+  @Test
+  void rangeIsBuiltAndMergedByTwoNodesThatDoNotVote() {
+    SimulatedCluster cluster = loaded(100, 0);
+    cluster.addVoter("n0");
+    Placement placement = cluster.placement();
+
+    for (Range range : cluster.state().ranges()) {
+      String builder = Collections.min(range.getReplicasList(), placement.asBuilders(range));
+      String merger = Collections.min(range.getReplicasList(), placement.asMergers(range));
+      assertEquals(3, new HashSet<>(List.of(builder, merger, "n0")).size());
+    }
   }
 
   @Test

@@ -66,6 +66,10 @@ final class SimulatedCluster {
     }
   }
 
+  void addVoter(String node) {
+    image.getHeadBuilder().addVoters(node);
+  }
+
   void drain(String node) {
     image.getNodesBuilderList().stream()
         .filter(record -> record.getName().equals(node))

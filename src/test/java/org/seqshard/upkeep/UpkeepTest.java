@@ -154,7 +154,7 @@ class UpkeepTest {
       test.load();
       test.load();
       Range range = test.state().ranges(RangeKind.SUFFIX_RANGE).getFirst();
-      String merger = Collections.min(range.getReplicasList(), Placement.byLot(range.getId()));
+      String merger = Collections.max(range.getReplicasList(), Placement.byLot(range.getId()));
       Node other = test.node(test.node(0).name.equals(merger) ? 1 : 0);
       other.store.delete(range.getFiles(0).getName());
 
