@@ -16,7 +16,7 @@ One immutable value, changed only by commands, with `state.apply(command)` a pur
 | Ratis with its own gRPC transport | a second port, set of threads and TLS set-up, and another way to authenticate; not tried |
 | **Ratis over the node's one port** | its transport is an interface of four calls. One secret and one certificate cover all traffic, and a test can cut any link |
 
-Other nodes fetch commands along a tree with eight children a node, and turn to a voter if their parent is slow. They apply the same function, so there is no second format for differences, and what a command leaves alone keeps its identity for caches.
+Other nodes fetch commands from whichever voter or [relay](version-reads.md#relays) first tells of them. There was a separate tree with eight children a node, but a paused parent cost a whole renewal to notice, and the node that has just answered is known to be alive and connected. They apply the same function, so there is no second format for differences, and what a command leaves alone keeps its identity for caches.
 
 Smaller decisions:
 
@@ -26,7 +26,7 @@ Smaller decisions:
 
 ## What a command costs
 
-`experiments/catalog-scale`, `apply`: 1,000 nodes, 5,000 ranges of 20 files, 100,000 samples. Medians of 101, on a machine with a load of about 90 on 32 cores.
+`CatalogScale` in `experiments/catalog-scale`: 1,000 nodes, 5,000 ranges of 20 files, 100,000 samples. Medians of 101, on a machine with a load of about 90 on 32 cores.
 
 | work | ms |
 | --- | --- |
@@ -39,7 +39,7 @@ Plain copied lists were enough; persistent trees would save a tenth of a millise
 
 ## A thousand nodes starting at once
 
-The same experiment's `join` starts many catalogs in one process, with real sockets and folders but four network threads among them all, so it is harsher than real machines. There is no TLS. The machine was shared.
+An earlier form of the same experiment's `Crowd` starts many catalogs in one process, with real sockets and folders but four network threads among them all, so it is harsher than real machines. There is no TLS. The machine was shared.
 
 400 nodes joined in 20 s, and I took the matter for settled. 1,000 had not joined after 200 s, twice. From the logs and the code I found four things that fed each other, and changed them together, so I do not know each one's share:
 
@@ -57,4 +57,8 @@ The same experiment's `join` starts many catalogs in one process, with real sock
 | 1,000 | just before 0e4ee57 | 29 s | not measured: the process reached its limit of 20,000 open files |
 | 600 | 0e4ee57 | 25 s; 44 s for a restart of all | 3.1 to 3.9 s, of which 2.4 is the lease |
 
-After each of those commits every node read the new version. One thing is guarded but unmeasured: after a restart of everything most nodes may need a whole state, so a node sends at most 64 MB of them at a time.
+After each of those commits every node read the new version.
+
+Each join was still a connection to the leader, a log entry, and a pass over all nodes and ranges on every node. A node now hands its join to its seed, or after a restart to its relay, which sends what has gathered as one command. Other commands go through the relays too, one by one, since after a load every node may have one. That gives up the command id as a guard against twins, since a retry may go out in another batch. So a join names the index of the node's last join as it saw it, and is void if there has been one since. The figures are under [relays](version-reads.md#relays).
+
+One thing is guarded but unmeasured: hundreds of new nodes may each need a whole state from one seed, so a node that is sending 32 MB names another node to ask.

@@ -34,8 +34,8 @@ batch. The relays that keep the suffix shuffle from it do not cover uploads. It 
    lane, which does the large counts, had used at most 2 s of a node's 219 to 463. We had expected
    repeats to set the limit, and sized the merge tree and the lanes for them. It is the ordinary census
    that does: stride 4 saves bytes, and pays for them with some 28 suffix ranges a query.
-3. **Leases.** A voter's network thread used 140 to 162 s against 54 to 105 elsewhere. Each node makes
-   a gRPC call of its own to each voter about twice a second.
+3. **Leases.** A voter's network thread used 140 to 162 s against 54 to 105 elsewhere. Each node made
+   a gRPC call of its own to each voter about twice a second. [Relays](version-reads.md#relays) ended that.
 4. **Overload does not end by itself.** At 1,000 a second the cluster gave about 190 answers a second,
    a third of what it gives when offered 600. We suspect, but did not show, two loops: calls older than
    20 ms draw pings, which are dearer than the calls; and the generator drops a connection at each
@@ -54,6 +54,6 @@ batch. The relays that keep the suffix shuffle from it do not cover uploads. It 
 - **Keep the suffix array on few nodes.** It is 3.9 GB here. Eight groups of replicas would hold it, so
   a seek would call at most eight nodes whatever the cluster's size. More copies of those groups, not
   more ranges, would then add rate.
-- Carry pings and lease renewals on the streams that exist, and set the 20 ms from the measured wait.
+- Carry pings on the streams that exist, and set the 20 ms from the measured wait.
 - Give builds a guaranteed share of a core, rather than what is left.
 - Train the JVM's ahead-of-time cache on real traffic, so that a node starts with its profiles.

@@ -26,6 +26,7 @@ The cost is availability. Plain Raft resumes with any two of three; this waits f
 - **Dropping a lost voter with no node to replace it.** Two live voters of two bear as much as two of three, and a cold start need not wait for the dead one, so it looked free. The first seeded run of 90 faults hung on it. The third node came back, and the next fault hit before it had been admitted again. It now keeps its place for ten minutes.
 - **A full disk that still takes a seat.** I made a leader's writes fail with a file size limit. The others took over, but it was never replaced. It could create an empty log, so it answered every invitation, and each attempt to admit it took 6 s to fail. A voter now counts as silent until its seat is a member, and it was replaced within 30 s.
 - **Serving too early.** A restarted voter could report ready while the leader still held its dead id, so the next fault would have been the second. It now waits until it has applied its own admission.
+- **Regrouping an overloaded group.** With 14 nodes and the fault harness on three cores, calls took seconds, and no leader outlived an election timeout of 1.6 s. After 6 s without one the first voter formed a new group, which restarted Ratis on all five, and it did so about every 13 s for minutes. Queries never wait for an election, so short timeouts bought nothing: they are now 2 to 4 s, and a group whose majority still has its seats gets 12 s, doubling to 48. Ratis fixes its timeouts when a seat opens, and the first voters are seated while the cluster is small, so small clusters pay too.
 - **Listening for 0.7 s before founding.** A wiped founder with no seeds learns of its cluster only by being called. On two busy cores the call came too late, and it founded another. It now listens for 6 s, which is still a guess and not a proof.
 
 Just after 0e4ee57, `RandomFaultsTest` with 8 seeds of 15 faults each (kills of one, two or all nodes, wipes, rollbacks and isolation, on 3 to 6 nodes in one process) had no stale read, and all nodes ended with equal states.
