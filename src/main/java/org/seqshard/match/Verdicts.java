@@ -11,6 +11,7 @@ import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.MarksIndex;
 import org.seqshard.plan.Dataset;
+import org.seqshard.plan.TrackHolders;
 import org.seqshard.rows.Row;
 import org.seqshard.rows.RowFilter;
 import org.seqshard.wire.Field;
@@ -212,7 +213,7 @@ final class Verdicts {
     var holders = new BitSet();
     for (TrackChoice choice : scan.getTracksList()) {
       if (choice.getTrack().equals(track)) {
-        choice.getHoldersMap().values().forEach(ids -> holders.or(Dataset.toIds(ids)));
+        holders.or(TrackHolders.all(choice));
       }
     }
     return holders;

@@ -59,19 +59,17 @@ public final class Dataset {
   }
 
   private static Track summarize(String track, List<SampleRecord> holders) {
-    Map<Integer, BitSet> byGeneration = new TreeMap<>();
+    var choice = TrackChoice.newBuilder().setTrack(track);
     long regions = 0;
     long most = 0;
     long longest = 0;
     for (SampleRecord sample : holders) {
       var record = sample.getTracksOrThrow(track);
-      byGeneration.computeIfAbsent(record.getGeneration(), _ -> new BitSet()).set(sample.getId());
+      TrackHolders.add(choice, sample.getId(), record.getGeneration());
       regions += record.getRegions();
       most = Math.max(most, record.getRegions());
       longest = Math.max(longest, record.getLongestRegion());
     }
-    var choice = TrackChoice.newBuilder().setTrack(track);
-    byGeneration.forEach((generation, ids) -> choice.putHolders(generation, toBytes(ids)));
     return new Track(choice.build(), regions, most, longest);
   }
 

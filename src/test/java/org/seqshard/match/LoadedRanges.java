@@ -22,7 +22,7 @@ import org.seqshard.index.regions.StagedTrack;
 import org.seqshard.index.regions.TrackSlice;
 import org.seqshard.index.regions.TrackStager;
 import org.seqshard.match.RandomGenomes.Genome;
-import org.seqshard.plan.Dataset;
+import org.seqshard.plan.TrackHolders;
 import org.seqshard.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -156,7 +156,8 @@ final class LoadedRanges {
       }
     }
     var choice = TrackChoice.newBuilder().setTrack(name);
-    holders.forEach((generation, ids) -> choice.putHolders(generation, Dataset.toBytes(ids)));
+    holders.forEach(
+        (generation, ids) -> ids.stream().forEach(id -> TrackHolders.add(choice, id, generation)));
     return choice.build();
   }
 

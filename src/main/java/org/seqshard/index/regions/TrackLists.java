@@ -1,14 +1,13 @@
 package org.seqshard.index.regions;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.plan.Dataset;
+import org.seqshard.plan.TrackHolders;
 import org.seqshard.rows.Row;
 import org.seqshard.wire.TrackChoice;
 
@@ -158,7 +157,7 @@ final class TrackLists {
   private BitSet holdersOf(int stored) {
     BitSet known = holdersByGeneration.get(stored);
     if (known == null) {
-      known = Dataset.toIds(choice.getHoldersOrDefault(stored, ByteString.EMPTY));
+      known = TrackHolders.of(choice, stored);
       known.and(samples);
       holdersByGeneration.put(stored, known);
     }

@@ -27,6 +27,7 @@ import org.seqshard.common.Strand;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.plan.Dataset;
+import org.seqshard.plan.TrackHolders;
 import org.seqshard.store.FileStore;
 import org.seqshard.store.StoredFile;
 import org.seqshard.table.RowBatch;
@@ -204,7 +205,8 @@ class RegionFilesTest {
     var ids = new BitSet();
     ids.set(0, samples);
     scan.setSamples(Dataset.toBytes(ids));
-    scan.addTracksBuilder().setTrack("gene").putHolders(0, Dataset.toBytes(ids));
+    var choice = scan.addTracksBuilder().setTrack("gene");
+    ids.stream().forEach(id -> TrackHolders.add(choice, id, 0));
     List<RowBatch> batches = new ArrayList<>();
     RegionScan.run(
         List.of(RegionIndex.open(List.of(file))), scan.build(), new Cancellation(), batches::add);
