@@ -1,17 +1,23 @@
 package org.seqshard.formats;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.seqshard.formats.Inputs.assertRefused;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.common.Region;
+import org.seqshard.common.Strand;
 
 /** Files written by other tools give the counts that seqkit and bedtools give, or are refused. */
 class PublicFilesTest {
@@ -176,6 +182,48 @@ class PublicFilesTest {
       String covered = text.substring((int) variant.start(), (int) variant.end());
       assertTrue(covered.equalsIgnoreCase(variant.attributes().get("REF")), variant::toString);
     }
+  }
+
+  private static List<Region> regions(String name) throws IOException {
+    return Inputs.regions(track(name, ""), ContigLengths.ANY);
+  }
+
+  @Test
+  void oddRowsLieWhereTheSpecificationsPutThem() throws IOException {
+    Region deletion = regions("formats/deletions.vcf").getFirst();
+    Region point = regions("formats/zero-length.bed").getFirst();
+
+    assertEquals(List.of(252_805L, 253_195L), List.of(deletion.start(), deletion.end()));
+    assertEquals(point.start(), point.end());
+    assertEquals(
+        List.of("0-10", "6-10", "0-1"),
+        regions("formats/circular.gff3").stream().map(r -> r.start() + "-" + r.end()).toList());
+    assertEquals(
+        Map.of("1", 2L, "1:1", 2L, "1:1-1", 2L),
+        regions("formats/colon-names.vcf").stream().collect(groupingBy(Region::chrom, counting())));
+    assertEquals(
+        2,
+        regions("formats/star-strand.bed").stream().filter(r -> r.strand() == Strand.NONE).count());
+    assertEquals(
+        23_672,
+        regions("tracks/refseq.chr1.exons.bed.gz").stream()
+            .map(r -> r.start() + "-" + r.end())
+            .distinct()
+            .count());
+  }
+
+  @Test
+  void metadataThatNamesASampleTwiceIsRefused(@TempDir Path folder) throws IOException {
+    String table = Files.readString(Inputs.shared("formats/duplicate-sample.tsv"));
+    Files.writeString(folder.resolve("a.fa"), ">a\nACGT\n");
+    String text =
+        table
+            .replace("Virus name", "sample")
+            .replace("\n", "\ta.fa\n")
+            .replaceFirst("a\\.fa", "fasta");
+    Path sheet = Files.writeString(folder.resolve("sheet.tsv"), text);
+
+    assertRefused(() -> SampleSheet.read(sheet), ":3: sample", "repeats the name on line 2");
   }
 
   @Test

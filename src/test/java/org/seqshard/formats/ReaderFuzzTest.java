@@ -143,6 +143,23 @@ c\t0\t.\tN\t<DUP>\t.\t.\tEND=1
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {">g1 first\nACGT\nNN\n>g2\nuu\n", "name,motif\ng1,\"ACGT\"\n", "g1\tAC\nGT\n"})
+  void acceptedMotifsAreLetters(String list) throws IOException {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < ROUNDS / 4; round++) {
+      try {
+        for (MotifFile.Entry motif :
+            MotifFile.read(Files.write(folder.resolve("m"), mutate(list, random)))) {
+          assertTrue(motif.letters().matches("(?i)[ACGTURYSWKMBDHVN]+"), motif::toString);
+        }
+      } catch (SeqshardException refusal) {
+        assertNamesALine(refusal);
+      }
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void acceptedSheetNamesEachSampleOnce(long seed) throws IOException {
     var random = new SplittableRandom(seed);
