@@ -68,16 +68,6 @@ public final class RegionLookups {
   }
 
   private RowFilter trackTest(Filter.TrackTest test) {
-    TrackLists lists = track(test.getTrack(), _ -> false);
-    var window = new FitWindow(test.getFit());
-    return row -> {
-      RegionList list = lists.of(row);
-      if (list == null) {
-        return false;
-      }
-      window.aim(row.start, row.end, row.strand);
-      return list.nextFit(list.firstCandidate(window), window) >= 0
-          || Beyond.someFits(list, window);
-    };
+    return new TrackTest(track(test.getTrack(), _ -> false), new FitWindow(test.getFit()));
   }
 }

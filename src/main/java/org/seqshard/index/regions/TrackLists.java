@@ -34,6 +34,7 @@ final class TrackLists {
   private int sample = -1;
   private int ordinal;
   private boolean found;
+  private long visit;
 
   TrackLists(RegionIndex index, TrackChoice choice, BitSet samples, Predicate<Block> isUseless) {
     this.cursors =
@@ -107,8 +108,14 @@ final class TrackLists {
       sample = row.sample;
       ordinal = row.ordinal;
       found = find();
+      visit++;
     }
     return found ? list : null;
+  }
+
+  /** Changes whenever {@link #of} moves to another list. */
+  long visit() {
+    return visit;
   }
 
   private boolean find() {
