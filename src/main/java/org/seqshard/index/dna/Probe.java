@@ -8,19 +8,21 @@ public record Probe(int length, int maxMismatches, long notA, long notC, long no
 
   /** From the sets of bases that {@link Iupac#sets} gives. */
   public static Probe of(byte[] sets, int from, int length, int maxMismatches) {
-    long a = 0;
-    long c = 0;
-    long g = 0;
-    long t = 0;
+    long ac = 0;
+    long gt = 0;
     for (int i = from; i < from + length; i++) {
-      int not = ~sets[i];
-      a = a << 2 | (not & 1);
-      c = c << 2 | (not >>> 1 & 1);
-      g = g << 2 | (not >>> 2 & 1);
-      t = t << 2 | (not >>> 3 & 1);
+      ac = ac << 2 | (sets[i] & 3);
+      gt = gt << 2 | sets[i] >> 2;
     }
-    int unused = Long.SIZE - 2 * length;
-    return new Probe(length, maxMismatches, a << unused, c << unused, g << unused, t << unused);
+    long notAc = ~ac << (Long.SIZE - 2 * length);
+    long notGt = ~gt << (Long.SIZE - 2 * length);
+    return new Probe(
+        length,
+        maxMismatches,
+        notAc & Bases.LOW_BITS,
+        notAc >>> 1 & Bases.LOW_BITS,
+        notGt & Bases.LOW_BITS,
+        notGt >>> 1 & Bases.LOW_BITS);
   }
 
   /** For each place, in two bits, how many bases are a mismatch there. */

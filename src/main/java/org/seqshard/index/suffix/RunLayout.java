@@ -48,7 +48,9 @@ record RunLayout(
 
   private static final int MIN_DEPTH = 4;
   private static final int MAX_DEPTH = 15;
-  private static final int MAX_MEAN_BUCKET_ENTRIES = 12;
+
+  /** The table then takes at most a byte for an entry, and most buckets lie in one line. */
+  private static final int MAX_MEAN_BUCKET_ENTRIES = 16;
 
   /** The writer keeps the table in the heap. */
   private static final int MAX_BUCKETS = 1 << 22;

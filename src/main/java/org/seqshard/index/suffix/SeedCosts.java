@@ -10,16 +10,16 @@ import org.seqshard.index.dna.Probe;
  * @param excluded for each place, in two bits, how many bases are a mismatch there
  */
 record SeedCosts(int length, int maxMismatches, long excluded, long entries) {
-  /** Two cache misses that overlap with others. */
-  private static final double READ_NANOS = 50;
+  /** Two cache misses that overlap with others, and their checks. */
+  private static final double READ_NANOS = 80;
 
-  private static final double ENTRY_NANOS = 2;
+  private static final double ENTRY_NANOS = 1;
 
   /** Sending, sorting and checking it. */
   private static final double CANDIDATE_NANOS = 100;
 
-  /** A call of 20 µs for each range of 4 million entries that a seed's exact part spans. */
-  private static final double SPANNED_ENTRY_NANOS = 0.005;
+  /** A visit of 5 µs to each range of 10 million entries that a seed's exact part spans. */
+  private static final double SPANNED_ENTRY_NANOS = 0.0005;
 
   /** Keeps the top two bits of the entry count, so that plans outlive small loads. */
   static SeedCosts of(Probe probe, long entries) {
