@@ -103,7 +103,7 @@ final class BucketReads {
     run.touch(lineAt, lines);
     for (int i = 0; i < lines; i++) {
       int read = lineRead[i];
-      long passing = matchers[read].first.passing(sieves, lineAt[i], mismatches[read]);
+      int passing = matchers[read].first.passing(sieves, lineAt[i], mismatches[read]);
       if (passing != 0) {
         passOn(read, lineNumber[i], passing);
       }
@@ -111,12 +111,10 @@ final class BucketReads {
   }
 
   /** Leaves out the line's entries of other buckets. */
-  private void passOn(int read, int line, long passing) {
-    long kept = 0;
-    for (long entries = passing; entries != 0; entries &= entries - 1) {
-      int row = line * LINE_ENTRIES + Sieve.entry(entries);
-      kept |= firstRow[read] <= row && row < endRow[read] ? Long.lowestOneBit(entries) : 0;
-    }
+  private void passOn(int read, int line, int passing) {
+    int first = Math.max(0, firstRow[read] - line * LINE_ENTRIES);
+    int end = Math.min(LINE_ENTRIES, endRow[read] - line * LINE_ENTRIES);
+    int kept = passing & -1 << first & ~(-1 << end);
     if (kept != 0) {
       passes.add(matchers[read], firstBucket[read], endBucket[read], mismatches[read], line, kept);
     }

@@ -1,12 +1,10 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.index.suffix.Entry.mask;
 import static org.seqshard.store.FileFormat.BYTE;
 import static org.seqshard.store.FileFormat.INT;
 import static org.seqshard.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.store.BitPacking;
 import org.seqshard.store.StoredFile;
 
 /**
@@ -42,30 +40,30 @@ final class Lines {
 
   int get(long start, int index) {
     long at = lineAt(start, index);
-    enter(at);
-    return body.get(INT, at + (long) (index % INTS) * Integer.BYTES);
+    if (at != checkedAt) {
+      check(at);
+      checkedAt = at;
+    }
+    return intAt(at, index % INTS);
   }
 
-  /** Up to 57 bits of the ints from {@code start} on, each int from its low bit up. */
-  long bits(long start, int first, int count) {
-    long at = start + (long) (first / BITS) * BYTES;
-    int skipped = first % BITS;
-    int here = Math.min(count, BITS - skipped);
-    enter(at);
-    long bits = BitPacking.read(body, at * Byte.SIZE + skipped, mask(here));
-    return here == count ? bits : bits | bits(start, first + here, count - here) << here;
-  }
-
-  private void enter(long lineAt) {
-    if (lineAt != checkedAt) {
-      check(lineAt);
-      checkedAt = lineAt;
+  void copyInts(long lineAt, int[] to, int toAt) {
+    check(lineAt);
+    for (int i = 0; i < INTS; i++) {
+      to[toAt + i] = intAt(lineAt, i);
     }
   }
 
-  /** Eight bytes of a line that the caller has checked. */
-  long word(long lineAt, int word) {
-    return body.get(LONG, lineAt + (long) word * Long.BYTES);
+  long word(long checkedLineAt, int word) {
+    return body.get(LONG, checkedLineAt + (long) word * Long.BYTES);
+  }
+
+  int intAt(long checkedLineAt, int index) {
+    return body.get(INT, checkedLineAt + (long) index * Integer.BYTES);
+  }
+
+  char charAt(long checkedLineAt, int index) {
+    return (char) intAt(checkedLineAt + (long) index * Character.BYTES, 0);
   }
 
   void check(long lineAt) {

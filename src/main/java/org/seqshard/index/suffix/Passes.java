@@ -19,7 +19,7 @@ final class Passes {
   private final int[] firstBucket;
   private final int[] endBucket;
   private final int[] lines;
-  private final long[] passing;
+  private final int[] passing;
   private final long[] lineAt;
   private int size;
 
@@ -33,12 +33,12 @@ final class Passes {
     this.firstBucket = new int[batch];
     this.endBucket = new int[batch];
     this.lines = new int[batch];
-    this.passing = new long[batch];
+    this.passing = new int[batch];
     this.lineAt = new long[batch];
   }
 
   /** Queues entries of one line, which lie in some buckets with so many known mismatches. */
-  void add(SeedMatcher matcher, int first, int end, int known, int line, long entries) {
+  void add(SeedMatcher matcher, int first, int end, int known, int line, int entries) {
     matchers[size] = matcher;
     mismatches[size] = known;
     firstBucket[size] = first;
@@ -63,39 +63,46 @@ final class Passes {
     run.touch(lineAt, touches);
     for (int i = 0; i < size; i++) {
       if (passing[i] != 0) {
-        decide(i);
+        rows.read(lines[i], passing[i]);
+        report(matchers[i], accepted(i));
       }
     }
     size = 0;
   }
 
-  private void decide(int i) {
-    int first = firstBucket[i];
-    int end = endBucket[i];
-    if (matchers[i].tellsApart(run.layout(), first, end - 1)) {
-      first = run.bucketOf(lines[i] * LINE_ENTRIES, first, end);
-      end = run.bucketOf(lines[i] * LINE_ENTRIES + LINE_ENTRIES - 1, first, end) + 1;
-    } else {
-      end = first + 1;
+  /** In a repeat about half are another seed's, so this takes no branch on which. */
+  private int accepted(int i) {
+    SeedMatcher matcher = matchers[i];
+    int bucket = firstBucket[i];
+    int bucketEndRow = Integer.MAX_VALUE;
+    if (matcher.tellsApart(run.layout(), bucket, endBucket[i] - 1)) {
+      bucket = run.bucketOf(row(i, passing[i]), bucket, endBucket[i]);
+      bucketEndRow = run.firstRow(bucket + 1);
     }
-    for (long entries = passing[i]; entries != 0; entries &= entries - 1) {
+    int accepted = 0;
+    for (int entries = passing[i]; entries != 0; entries &= entries - 1) {
       int row = row(i, entries);
-      decide(matchers[i], row, end == first + 1 ? first : run.bucketOf(row, first, end));
+      while (row >= bucketEndRow) {
+        bucketEndRow = run.firstRow(++bucket + 1);
+      }
+      int place = Integer.numberOfTrailingZeros(entries);
+      accepted |= matcher.accepts(rows.key(bucket, place), rows.left(place)) & 1 << place;
     }
+    return accepted;
   }
 
-  private int row(int i, long entries) {
-    return lines[i] * LINE_ENTRIES + Sieve.entry(entries);
-  }
-
-  private void decide(SeedMatcher matcher, int row, int bucket) {
-    rows.moveTo(row);
-    if (matcher.accepts(rows.key(bucket), rows.left())) {
-      long pointer = rows.pointer();
+  private void report(SeedMatcher matcher, int accepted) {
+    for (int entries = accepted; entries != 0; entries &= entries - 1) {
+      long pointer = rows.pointer(Integer.numberOfTrailingZeros(entries));
       int offset = Entry.offset(pointer) - matcher.seed.start();
       if (offset >= 0) {
         sink.accept(Candidate.of(Entry.family(pointer), offset, Lookup.pattern(matcher.lookup)));
       }
     }
+  }
+
+  /** The row of the first of some entries of a queued line. */
+  private int row(int i, int entries) {
+    return lines[i] * LINE_ENTRIES + Integer.numberOfTrailingZeros(entries);
   }
 }

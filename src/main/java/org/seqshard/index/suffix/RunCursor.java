@@ -30,10 +30,10 @@ final class RunCursor {
     while (nextRow >= bucketEndRow) {
       bucketEndRow = run.firstRow(++bucket + 1);
     }
-    rows.moveTo(nextRow++);
-    long pointer = rows.pointer();
-    high = Entry.high(rows.key(bucket), pointer);
-    low = Entry.low(pointer, rows.left());
+    int place = rows.readAround(nextRow++);
+    long pointer = rows.pointer(place);
+    high = Entry.high(rows.key(bucket, place), pointer);
+    low = Entry.low(pointer, rows.left(place));
     return true;
   }
 

@@ -147,16 +147,12 @@ record RunLayout(
     return left >>> SIEVE_BITS << farKeyBits() | (key & mask(farKeyBits()));
   }
 
-  long key(int bucket, int sieve, long farBases) {
-    return ((long) (firstBucket + bucket) << SIEVE_BITS | sieve) << farKeyBits()
-        | (farBases & mask(farKeyBits()));
+  /** The least key of a bucket. */
+  long firstKey(int bucket) {
+    return (long) (firstBucket + bucket) << (KEY_BITS - 2 * depth);
   }
 
-  long left(int sieve, long farBases) {
-    return farBases >>> farKeyBits() << SIEVE_BITS | sieve;
-  }
-
-  private int farKeyBits() {
+  int farKeyBits() {
     return KEY_BITS - 2 * depth - SIEVE_BITS;
   }
 

@@ -1,7 +1,7 @@
 package org.seqshard.index.suffix;
 
 import static org.seqshard.index.suffix.Entry.mask;
-import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
+import static org.seqshard.index.suffix.RunLayout.BLOCK_LINES;
 import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 import static org.seqshard.index.suffix.RunLayout.SIEVE_BITS;
 
@@ -9,80 +9,107 @@ import java.util.BitSet;
 import org.seqshard.spill.Bisect;
 import org.seqshard.wire.Bound;
 
-/** Reads whole entries of a run, fastest when they are near one another. For one thread. */
+/** Reads whole entries of a run, some of one line at a time. For one thread. */
 final class RunRows {
   /** With this many rows for each, listing a family in vain costs less than looking for it. */
   private static final int ROWS_TO_LIST_A_FAMILY = 32;
 
   private final Run run;
   private final RunLayout layout;
-  private final Lines sieves;
-  private final Lines rests;
-  private final Lines families;
-  private final int farBits;
-  private final int pointerBits;
+  private final Lines lines;
+  private final BitSet checkedFamilyLines = new BitSet();
+  private final int restBits;
 
-  private int lineRow = -LINE_ENTRIES;
-  private long rightAt;
-  private long leftAt;
-  private long restsAt;
-  private int lineRestBit;
+  /** The lines of rests that were read, without their hashes, and where the first place's is. */
+  private final int[] rests;
 
-  private int place;
-  private int restBit;
-  private long farBases;
+  private int firstRestBit;
+
+  /** By an entry's place in its line: its key without the bucket's bases. */
+  private final long[] keyTails = new long[LINE_ENTRIES];
+
+  private final int[] lefts = new int[LINE_ENTRIES];
+  private int wholeLine = -1;
 
   RunRows(Run run) {
     this.run = run;
     this.layout = run.layout();
-    this.sieves = run.lines();
-    this.rests = run.lines();
-    this.families = run.lines();
-    this.farBits = layout.farBits();
-    this.pointerBits = layout.pointerBits();
+    this.lines = run.lines();
+    this.restBits = layout.restBits();
+    this.rests = new int[(LINE_ENTRIES * restBits / Lines.BITS + 2) * Lines.INTS + 2];
   }
 
-  /** Makes a row the one whose key, left bases and pointer are read. */
-  void moveTo(int row) {
-    if (row < lineRow || row >= lineRow + LINE_ENTRIES) {
-      enter(row / LINE_ENTRIES);
+  /** Reads the entries of a line whose bits are set. */
+  void read(int line, int places) {
+    wholeLine = -1;
+    copyRests(line, places);
+    long rightAt = run.sievesAt(line, false);
+    long leftAt = run.sievesAt(line, true);
+    lines.check(rightAt);
+    lines.check(leftAt);
+    int farKeyBits = layout.farKeyBits();
+    for (int unread = places; unread != 0; unread &= unread - 1) {
+      int place = Integer.numberOfTrailingZeros(unread);
+      long far = field(place, 0, layout.farBits());
+      keyTails[place] =
+          (long) lines.charAt(rightAt, place) << farKeyBits | (far & mask(farKeyBits));
+      lefts[place] = (int) (far >>> farKeyBits) << SIEVE_BITS | lines.charAt(leftAt, place);
     }
-    place = row - lineRow;
-    restBit = lineRestBit + place * (farBits + pointerBits);
-    farBases = rests.bits(restsAt, restBit, farBits);
   }
 
-  private void enter(int line) {
-    rightAt = run.sievesAt(line, false);
-    leftAt = run.sievesAt(line, true);
-    sieves.check(rightAt);
-    sieves.check(leftAt);
-    restsAt = run.restsAt(line);
-    lineRow = line * LINE_ENTRIES;
-    lineRestBit = lineRow % BLOCK_ENTRIES * (farBits + pointerBits);
+  /** Reads all of a row's line, unless that was the last read, and returns the row's place. */
+  int readAround(int row) {
+    int line = row / LINE_ENTRIES;
+    if (line != wholeLine) {
+      int entries = Math.min(LINE_ENTRIES, run.entries() - line * LINE_ENTRIES);
+      read(line, (1 << entries) - 1);
+      wholeLine = line;
+    }
+    return row - line * LINE_ENTRIES;
   }
 
-  long key(int bucket) {
-    return layout.key(bucket, sieve(rightAt), farBases);
+  private void copyRests(int line, int places) {
+    int lineBit = line % BLOCK_LINES * LINE_ENTRIES * restBits;
+    int endPlace = Integer.SIZE - Integer.numberOfLeadingZeros(places);
+    int first = (lineBit + Integer.numberOfTrailingZeros(places) * restBits) / Lines.BITS;
+    int last = (lineBit + endPlace * restBits - 1) / Lines.BITS;
+    long restsAt = run.restsAt(line);
+    for (int i = first; i <= last; i++) {
+      lines.copyInts(restsAt + (long) i * Lines.BYTES, rests, (i - first) * Lines.INTS);
+    }
+    firstRestBit = lineBit - first * Lines.BITS;
   }
 
-  long left() {
-    return layout.left(sieve(leftAt), farBases);
+  /** Up to 32 bits of an entry's rest. */
+  private long field(int place, int skipped, int bits) {
+    int bit = firstRestBit + place * restBits + skipped;
+    long two = Integer.toUnsignedLong(rests[bit >>> 5]) | (long) rests[(bit >>> 5) + 1] << 32;
+    return two >>> (bit & 31) & mask(bits);
   }
 
-  private int sieve(long lineAt) {
-    return (char) (sieves.word(lineAt, place >>> 2) >>> ((place & 3) * SIEVE_BITS));
+  long key(int bucket, int place) {
+    return layout.firstKey(bucket) | keyTails[place];
   }
 
-  long pointer() {
-    long stored = rests.bits(restsAt, restBit + farBits, pointerBits);
+  long left(int place) {
+    return lefts[place];
+  }
+
+  long pointer(int place) {
+    int skipped = layout.farBits() + layout.offsetBits();
     return Entry.pointerTo(
-        familyKey((int) (stored >>> layout.offsetBits())),
-        (int) (stored & mask(layout.offsetBits())) * layout.stride());
+        familyKey((int) field(place, skipped, restBits - skipped)),
+        (int) field(place, layout.farBits(), layout.offsetBits()) * layout.stride());
   }
 
   private int familyKey(int number) {
-    return families.get(RunLayout.HEADER_BYTES, number);
+    int line = number / Lines.INTS;
+    long lineAt = RunLayout.HEADER_BYTES + (long) line * Lines.BYTES;
+    if (!checkedFamilyLines.get(line)) {
+      lines.check(lineAt);
+      checkedFamilyLines.set(line);
+    }
+    return lines.intAt(lineAt, number - line * Lines.INTS);
   }
 
   /** Sets the key of every family that these rows point to, and perhaps of the run's others. */
@@ -93,17 +120,17 @@ final class RunRows {
       }
     } else {
       for (int row = firstRow; row < endRow; row++) {
-        moveTo(row);
-        keys.set(Entry.family(pointer()));
+        keys.set(Entry.family(pointer(readAround(row))));
       }
     }
   }
 
   /** The cut just before a row. */
   Bound bound(int row) {
-    moveTo(row);
-    long key = key(run.bucketOf(row, 0, layout.buckets()));
-    return Bound.newBuilder().setKey(key).setTie(pointer()).build();
+    int place = row % LINE_ENTRIES;
+    read(row / LINE_ENTRIES, 1 << place);
+    long key = key(run.bucketOf(row, 0, layout.buckets()), place);
+    return Bound.newBuilder().setKey(key).setTie(pointer(place)).build();
   }
 
   /** The number of entries below a cut. */

@@ -80,8 +80,8 @@ final class SeedMatcher {
     return probe.set(seed.start() + place);
   }
 
-  /** Whether the entry can be a match, and one that is this seed's to report. */
-  boolean accepts(long key, long left) {
+  /** All ones if the entry can be a match that is this seed's to report, and else zero. */
+  int accepts(long key, long left) {
     int start = seed.start();
     int rightBases = Math.min(probe.length() - start, KEY_BASES);
     long window = left << 1 << (63 - 2 * start) | key << (Long.SIZE - KEY_BITS) >>> (2 * start);
@@ -89,19 +89,20 @@ final class SeedMatcher {
         probe.mismatchBits(window)
             & -1L >>> (2 * Math.max(0, start - LEFT_BASES))
             & -1L << (Long.SIZE - 2 * (start + rightBases));
-    if (Long.bitCount(differing) > probe.maxMismatches()
-        || key < Lookup.firstKey(lookup)
-        || key > Lookup.lastKey(lookup)) {
-      return false;
-    }
-    int mismatches = 0;
-    for (long right = differing << (2 * start); right != 0; right ^= Long.highestOneBit(right)) {
-      if (++mismatches > seed.allowedThrough(Long.numberOfLeadingZeros(right) / 2)) {
-        return false;
-      }
-    }
+    long right = differing << (2 * start);
     int unseenBases = probe.length() - start - rightBases;
-    return mismatches + unseenBases >= seed.mismatches();
+    int prefixBases = Lookup.prefixBases(lookup);
+    // Negative as soon as one of the margins is.
+    int margins =
+        (probe.maxMismatches() - Long.bitCount(differing))
+            | (seed.mismatches() - Long.bitCount(right))
+            | (Long.bitCount(right) + unseenBases - seed.mismatches())
+            | -Long.bitCount((key ^ Lookup.firstKey(lookup)) >>> (KEY_BITS - 2 * prefixBases));
+    for (int parts = seed.laterParts(), allowed = 0; parts != 0; parts &= parts - 1, allowed++) {
+      int before = Integer.numberOfTrailingZeros(parts);
+      margins |= allowed - Long.bitCount(right >>> (Long.SIZE - 2 * before));
+    }
+    return ~margins >> 31;
   }
 
   private long leftOf(long window) {

@@ -34,18 +34,28 @@ final class Sieve {
   }
 
   /**
-   * Checks a line, and gives a bit for each entry that passes, which {@link #entry} reads.
+   * Checks a line, and gives a bit for each entry that passes, the first one's lowest.
    *
    * @param known the mismatches that the line's buckets have in their own bases
    */
-  long passing(Lines lines, long lineAt, int known) {
+  int passing(Lines lines, long lineAt, int known) {
     long bias = bias(known);
     lines.check(lineAt);
     long failing = 0;
     for (int word = 0; word < Lines.WORDS; word++) {
       failing = failing >>> 1 | failing(lines.word(lineAt, word), bias);
     }
-    return ~failing & 0x7F00_7F00_FF00_FF00L;
+    long passing = ~failing & 0x7F00_7F00_FF00_FF00L;
+    return passing == 0 ? 0 : inOrder(passing);
+  }
+
+  /** From a byte for each of a word's four sieves, with a bit for each word. */
+  private static int inOrder(long passing) {
+    int ordered = 0;
+    for (int sieve = 0; sieve < 4; sieve++) {
+      ordered |= Integer.expand((int) (passing >>> (16 * sieve + 8)), 0x1111_1111 << sieve);
+    }
+    return ordered;
   }
 
   /** With this added to a count in a sieve's top four bits, the highest says "too many". */
@@ -58,11 +68,5 @@ final class Sieve {
     long bits = sieves ^ wanted;
     long differing = (bits | bits >>> 1) & places;
     return (((differing + (differing >>> 2)) & 0x3333 * EACH) * 0x1111 + bias) & ALL_FAILING;
-  }
-
-  /** The place in its line of the entry that the lowest bit stands for. */
-  static int entry(long passing) {
-    int bit = Long.numberOfTrailingZeros(passing);
-    return 4 * (bit & 7) + (bit >>> 4);
   }
 }

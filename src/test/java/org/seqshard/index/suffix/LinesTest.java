@@ -32,13 +32,6 @@ class LinesTest {
   }
 
   @Test
-  void bitsRunOnFromOneLineIntoTheNext() {
-    long expected = Integer.toUnsignedLong(ints[14]) | (long) (ints[15] & 0xFFFF) << 32;
-
-    assertEquals(expected, new Lines(file).bits(0, 14 * Integer.SIZE, 48));
-  }
-
-  @Test
   void everyFlippedBitFailsItsLine() throws Exception {
     Path path = store.folder().resolve(file.ref().getName());
     long firstBit = (file.unchecked().address() - file.whole().address()) * Byte.SIZE;
