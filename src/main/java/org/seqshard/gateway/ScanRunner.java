@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.match.MarksUse;
 import org.seqshard.plan.Dataset;
 import org.seqshard.shard.CandidateCodec;
 import org.seqshard.shard.RowCodec;
@@ -82,7 +83,11 @@ final class ScanRunner {
   }
 
   SearchPlan plan(Scan scan) {
-    return new SearchPlan(scan.getLeft().getMatches(), layout, stride, search);
+    double covered = 1;
+    for (String track : MarksUse.requiredTracks(scan)) {
+      covered = Math.min(covered, dataset.track(track).mostCovered());
+    }
+    return new SearchPlan(scan.getLeft().getMatches(), covered, layout, stride, search);
   }
 
   /** The bin ranges that can hold rows of the scan. */

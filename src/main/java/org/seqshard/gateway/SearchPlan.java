@@ -20,8 +20,14 @@ final class SearchPlan {
   /** A scan's time for one pattern and one base of dictionary. */
   private static final double SCAN_NANOS = 0.5;
 
+  /** A scan that marks confine to a track costs this share of a whole one, to read the marks. */
+  private static final double MARKS_SHARE = 0.05;
+
+  /** It also reads this many bases for each in a region, since variants lie scattered. */
+  private static final double READ_FOR_COVERED = 3;
+
   /** What a candidate costs beyond a scan's hit: to be found, sent twice and sorted. */
-  private static final double CANDIDATE_NANOS = 100;
+  private static final double CANDIDATE_NANOS = 250;
 
   /** The calls of a seek, which a scan does without; a scan makes about as many of its own. */
   private static final double CALLS_NANOS = 1e6;
@@ -41,12 +47,15 @@ final class SearchPlan {
   private final double scanNanos;
   private double seekNanos;
 
-  SearchPlan(MatchSource source, Layout layout, int stride, Search search) {
+  /** Rows lie in regions that cover at most the given share of the text. */
+  SearchPlan(MatchSource source, double covered, Layout layout, int stride, Search search) {
     this.source = source;
     this.layout = layout;
     this.search = search;
     this.patterns = Pattern.of(source);
-    this.scanNanos = CALLS_NANOS + SCAN_NANOS * layout.suffixEntries() * stride * patterns.size();
+    double bases =
+        Math.min(1, MARKS_SHARE + READ_FOR_COVERED * covered) * layout.suffixEntries() * stride;
+    this.scanNanos = CALLS_NANOS + SCAN_NANOS * bases * patterns.size();
     double seekLimit =
         switch (search) {
           case AUTO -> scanNanos / patterns.size();

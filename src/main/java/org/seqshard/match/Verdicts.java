@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.seqshard.common.Strand;
-import org.seqshard.index.dna.Bases;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.MarksIndex;
@@ -18,7 +17,6 @@ import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.Join;
-import org.seqshard.wire.MatchSource;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.TrackChoice;
 
@@ -53,14 +51,9 @@ final class Verdicts {
   Verdicts(Scan scan) {
     this.scan = scan;
     this.samples = Dataset.toIds(scan.getSamples());
-    MatchSource source = scan.getLeft().getMatches();
-    int room = Bases.WINDOW - source.getPam3().length() - source.getPam5().length();
-    boolean allShort = true;
-    for (String motif : source.getMotifsList()) {
-      allShort &= motif.length() <= room;
-    }
-    this.marksApply = allShort;
-    require(scan.getLeft().getFilter());
+    this.marksApply = MarksUse.fitsWindow(scan.getLeft().getMatches());
+    MarksUse.requiredTracks(scan).forEach(track -> required.add(track(track)));
+    keepHolders(scan.getLeft().getFilter());
     Condition left = compile(scan.getLeft().getFilter());
     this.filter = scan.hasJoin() ? withPartner(left, scan.getJoin()) : left;
   }
@@ -119,15 +112,11 @@ final class Verdicts {
     target.sparesOutliers = sparesOutliers;
   }
 
-  private void require(Filter condition) {
+  private void keepHolders(Filter condition) {
     if (condition.hasAll()) {
-      condition.getAll().getFiltersList().forEach(this::require);
+      condition.getAll().getFiltersList().forEach(this::keepHolders);
     } else if (condition.hasTrackTest()) {
-      Filter.TrackTest test = condition.getTrackTest();
-      samples.and(holders(test.getTrack()));
-      if (marksApply && needsTouch(test.getFit())) {
-        required.add(track(test.getTrack()));
-      }
+      samples.and(holders(condition.getTrackTest().getTrack()));
     }
   }
 
@@ -180,7 +169,7 @@ final class Verdicts {
     int track = track(name);
     BitSet lacking = (BitSet) samples.clone();
     lacking.andNot(holders(name));
-    boolean needsTouch = needsTouch(fit);
+    boolean needsTouch = MarksUse.needsTouch(fit);
     boolean insideSuffices =
         lacking.isEmpty()
             && fit.getStrands() == Fit.Strands.ANY
@@ -203,10 +192,6 @@ final class Verdicts {
     List<String> names = join.getRight().getRegions().getTracksList();
     Condition partner = any(names.stream().map(name -> trackTest(name, join.getFit())).toList());
     return () -> partner.judge() == Verdict.NO ? Verdict.NO : left.judge();
-  }
-
-  private static boolean needsTouch(Fit fit) {
-    return fit.getRelation() != Fit.Relation.NEAR || fit.getDistance() <= 0;
   }
 
   private BitSet holders(String track) {

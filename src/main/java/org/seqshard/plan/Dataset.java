@@ -28,8 +28,13 @@ public final class Dataset {
   private final BitSet all = new BitSet();
   private final TextTable names;
 
-  /** A track across the samples that have it, one of which has the most regions. */
-  public record Track(TrackChoice choice, long regions, long mostRegions, long longestRegion) {}
+  /**
+   * A track across the samples that have it, one of which has the most regions.
+   *
+   * @param mostCovered no sample has a greater share of its bases in the regions; may be over 1
+   */
+  public record Track(
+      TrackChoice choice, long regions, long mostRegions, long longestRegion, double mostCovered) {}
 
   /** Takes from the records those that hold at the version. */
   public Dataset(long version, List<SampleRecord> records) {
@@ -63,14 +68,17 @@ public final class Dataset {
     long regions = 0;
     long most = 0;
     long longest = 0;
+    double covered = 0;
     for (SampleRecord sample : holders) {
       var record = sample.getTracksOrThrow(track);
       TrackHolders.add(choice, sample.getId(), record.getGeneration());
       regions += record.getRegions();
       most = Math.max(most, record.getRegions());
       longest = Math.max(longest, record.getLongestRegion());
+      double bases = (double) record.getRegions() * record.getLongestRegion();
+      covered = Math.max(covered, bases / Math.max(1, sample.getBases()));
     }
-    return new Track(choice.build(), regions, most, longest);
+    return new Track(choice.build(), regions, most, longest, covered);
   }
 
   /** A sample set as scans carry it. */
