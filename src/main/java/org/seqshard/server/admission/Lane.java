@@ -1,5 +1,6 @@
 package org.seqshard.server.admission;
 
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -17,37 +18,54 @@ import org.seqshard.common.SeqshardException;
  * A fixed number of places for running queries, and a bounded queue for them. Thread-safe.
  *
  * <p>No user can hold every place. A free place goes to the waiting user who holds the fewest, and
- * a full queue sheds the newest request of the user who has the most in it.
+ * a full queue sheds the newest request of the user who has the most in it. A user whose
+ * oldest request has waited long is sending more than the node can do, and is refused at once: more
+ * waiting would add to every answer's delay and nothing to their number.
  */
 public final class Lane {
   private final Size size;
+  private final LongSupplier nanoClock;
   private final Map<String, Share> shares = new HashMap<>();
   private int running;
   private int waiting;
   private long turns;
 
-  /** The limits of a lane. */
-  public record Size(String name, int places, int placesPerUser, int queue, Duration longestWait) {}
+  /**
+   * The limits of a lane.
+   *
+   * @param backlog the wait of a user's oldest request beyond which newer ones are refused
+   */
+  public record Size(String name, int places, int placesPerUser, int queue, Duration backlog, Duration longestWait) {}
+
+  private record Waiter(CompletableFuture<Boolean> admitted, long sinceNanos) {}
 
   private static final class Share {
-    final Deque<CompletableFuture<Boolean>> queue = new ArrayDeque<>();
+    final Deque<Waiter> queue = new ArrayDeque<>();
     int running;
     long lastTurn;
   }
 
   public Lane(Size size) {
+    this(size, System::nanoTime);
+  }
+
+  Lane(Size size, LongSupplier nanoClock) {
     this.size = size;
+    this.nanoClock = nanoClock;
   }
 
   /** Waits for a place, which the caller must {@link #leave}. Throws OVERLOADED if none comes. */
   public void enter(String user, Cancellation cancellation) {
     CompletableFuture<Boolean> admitted = ask(user);
-    if (!admitted.isDone()) {
+    boolean queued = !admitted.isDone();
+    if (queued) {
       cancellation.onCancel(() -> admitted.complete(false));
       var _ = admitted.completeOnTimeout(false, size.longestWait.toMillis(), TimeUnit.MILLISECONDS);
     }
     if (!admitted.join()) {
+      if (queued) {
       dropAbandoned(user);
+}
       cancellation.check();
       throw new SeqshardException(
           ErrorCode.OVERLOADED,
@@ -59,13 +77,24 @@ public final class Lane {
   /** Completes with true once the user has a place, or with false if the request is shed. */
   synchronized CompletableFuture<Boolean> ask(String user) {
     var admitted = new CompletableFuture<Boolean>();
-    shares.computeIfAbsent(user, _ -> new Share()).queue.add(admitted);
+    Share share = shares.computeIfAbsent(user, _ -> new Share());
+    if (waiting == 0 && running < size.places && share.running < size.placesPerUser) {
+      give(share, admitted);
+      return admitted;
+    }
+    long now = nanoClock.getAsLong();
+    Waiter oldest = share.queue.peek();
+    if (oldest != null && now - oldest.sinceNanos > size.backlog.toNanos()) {
+      admitted.complete(false);
+      return admitted;
+    }
+    share.queue.add(new Waiter(admitted, now));
     waiting++;
     admitWaiting();
     if (waiting > size.queue) {
       Share longest =
           Collections.max(shares.values(), Comparator.comparingInt(s -> s.queue.size()));
-      longest.queue.removeLast().complete(false);
+      longest.queue.removeLast().admitted.complete(false);
       waiting--;
     }
     return admitted;
@@ -86,7 +115,7 @@ public final class Lane {
     Share share = shares.get(user);
     if (share != null) {
       int before = share.queue.size();
-      share.queue.removeIf(CompletableFuture::isDone);
+      share.queue.removeIf(waiter -> waiter.admitted.isDone());
       waiting -= before - share.queue.size();
       forgetIfIdle(user, share);
     }
@@ -110,11 +139,15 @@ public final class Lane {
         return;
       }
       waiting--;
-      if (next.queue.removeFirst().complete(true)) {
-        next.running++;
-        next.lastTurn = ++turns;
-        running++;
-      }
+      give(next, next.queue.removeFirst().admitted);
+    }
+  }
+
+  private void give(Share share, CompletableFuture<Boolean> admitted) {
+    if (admitted.complete(true)) {
+      share.running++;
+      share.lastTurn = ++turns;
+      running++;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.seqshard.server.admission;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,7 +19,7 @@ import org.seqshard.server.admission.Admission.State;
 
 class LaneTest {
   private static Lane.Size size(int places, int perUser, int queue) {
-    return new Lane.Size("test", places, perUser, queue, Duration.ofDays(1));
+    return new Lane.Size("test", places, perUser, queue, Duration.ofHours(1), Duration.ofDays(1));
   }
 
   private static List<CompletableFuture<Boolean>> ask(Lane lane, String user, int times) {
@@ -44,6 +45,20 @@ class LaneTest {
 
     assertTrue(modest.getNow(false));
     assertFalse(greedy.get(2).isDone());
+  }
+
+  @Test
+  void backlogRefusesItsUserAtOnceUntilItHasCleared() {
+    var nanos = new AtomicLong();
+    var lane = new Lane(size(1, 1, 10), nanos::get);
+    ask(lane, "greedy", 2);
+    nanos.set(Duration.ofHours(2).toNanos());
+
+    assertFalse(lane.ask("greedy").getNow(true));
+    assertFalse(lane.ask("modest").isDone());
+    lane.leave("greedy");
+    lane.leave("modest");
+    assertFalse(lane.ask("greedy").isDone());
   }
 
   @Test
