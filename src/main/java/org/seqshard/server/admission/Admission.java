@@ -17,7 +17,8 @@ import org.seqshard.common.SeqshardException;
 public final class Admission {
   private static final Lane.Size LIGHT =
       new Lane.Size("light", 128, 96, 1024, Duration.ofMillis(250), Duration.ofSeconds(10));
-  private static final Lane.Size HEAVY = new Lane.Size("heavy", 6, 4, 48, Duration.ofSeconds(30), Duration.ofSeconds(60));
+  private static final Lane.Size HEAVY =
+      new Lane.Size("heavy", 6, 4, 48, Duration.ofSeconds(30), Duration.ofSeconds(60));
 
   /** Above a census with 10 million hits, which is ordinary traffic. */
   private static final double HEAVY_NANOS = 250e6;

@@ -1,6 +1,5 @@
 package org.seqshard.server.admission;
 
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -18,8 +18,8 @@ import org.seqshard.common.SeqshardException;
  * A fixed number of places for running queries, and a bounded queue for them. Thread-safe.
  *
  * <p>No user can hold every place. A free place goes to the waiting user who holds the fewest, and
- * a full queue sheds the newest request of the user who has the most in it. A user whose
- * oldest request has waited long is sending more than the node can do, and is refused at once: more
+ * a full queue sheds the newest request of the user who has the most in it. A user whose oldest
+ * request has waited long is sending more than the node can do, and is refused at once: more
  * waiting would add to every answer's delay and nothing to their number.
  */
 public final class Lane {
@@ -35,7 +35,13 @@ public final class Lane {
    *
    * @param backlog the wait of a user's oldest request beyond which newer ones are refused
    */
-  public record Size(String name, int places, int placesPerUser, int queue, Duration backlog, Duration longestWait) {}
+  public record Size(
+      String name,
+      int places,
+      int placesPerUser,
+      int queue,
+      Duration backlog,
+      Duration longestWait) {}
 
   private record Waiter(CompletableFuture<Boolean> admitted, long sinceNanos) {}
 
@@ -64,8 +70,8 @@ public final class Lane {
     }
     if (!admitted.join()) {
       if (queued) {
-      dropAbandoned(user);
-}
+        dropAbandoned(user);
+      }
       cancellation.check();
       throw new SeqshardException(
           ErrorCode.OVERLOADED,

@@ -9,7 +9,11 @@ import io.helidon.webserver.ListenerContext;
 import io.helidon.webserver.Router;
 import io.helidon.webserver.ServerConnectionException;
 import java.io.UncheckedIOException;
+import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
+import java.security.Principal;
+import java.security.cert.Certificate;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -27,14 +31,33 @@ final class ClientConnection implements ConnectionContext {
   private static final int LARGEST_CHUNK_BYTES = 32 << 20;
 
   private final ConnectionContext helidon;
+  private final PeerInfo remote;
   private final DataReader reader = DataReader.create(this::read);
   private @Nullable CompletableFuture<byte @Nullable []> readAhead;
   private boolean fresh = true;
   private long reads;
 
-  /** Made on the connection's own thread, which then runs each of its requests. */
+  /** Clients have no certificates, and Helidon would learn so by an exception in each request. */
+  private record Remote(SocketAddress address, String host, int port) implements PeerInfo {
+    @Override
+    public Optional<Principal> tlsPrincipal() {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<Certificate[]> tlsCertificates() {
+      return Optional.empty();
+    }
+  }
+
   ClientConnection(ConnectionContext helidon) {
     this.helidon = helidon;
+    PeerInfo peer = helidon.remotePeer();
+    this.remote = new Remote(peer.address(), peer.host(), peer.port());
+  }
+
+  /** Called on the thread that then runs each of the connection's requests. */
+  void bindToThisThread() {
     CURRENT.set(this);
   }
 
@@ -135,7 +158,7 @@ final class ClientConnection implements ConnectionContext {
 
   @Override
   public PeerInfo remotePeer() {
-    return helidon.remotePeer();
+    return remote;
   }
 
   @Override

@@ -7,11 +7,18 @@ import io.helidon.webserver.http1.Http1ConnectionSelector;
 import io.helidon.webserver.spi.ServerConnection;
 import io.helidon.webserver.spi.ServerConnectionSelector;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /** Helidon's HTTP/1.1, over a {@link ClientConnection}. */
 final class WatchedHttp1 implements ServerConnectionSelector {
   /** A track's contig aliases travel in its URL. */
   private static final int LONGEST_URL_BYTES = 128 << 10;
+
+  /** With hundreds, an overload leaves the network thread and the compiler no time at all. */
+  private static final int OWN_THREADS_A_CORE = 16;
+
+  private final Semaphore spareThreads =
+      new Semaphore(OWN_THREADS_A_CORE * Runtime.getRuntime().availableProcessors());
 
   private final Http1ConnectionSelector http1 =
       Http1ConnectionSelector.builder()
@@ -35,6 +42,7 @@ final class WatchedHttp1 implements ServerConnectionSelector {
 
   @Override
   public ServerConnection connection(ConnectionContext context) {
-    return http1.connection(new ClientConnection(context));
+    var client = new ClientConnection(context);
+    return new OwnThread(client, http1.connection(client), spareThreads);
   }
 }
