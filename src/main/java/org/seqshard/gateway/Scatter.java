@@ -26,11 +26,14 @@ import org.seqshard.wire.ShardRequest;
  * exactly once however often it was asked for. Used by one thread.
  *
  * <p>A range is asked of another replica when its call fails, when its node stops answering pings,
- * and, within the hedge budget, when its call is merely slow.
+ * and, within the hedge budget, when its call is slow or lags far behind the others.
  */
 final class Scatter implements AutoCloseable {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(10);
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
+
+  /** However soon the other calls end, one is given this long. */
+  private static final long LEAST_LAG_NANOS = MILLISECONDS.toNanos(12);
 
   /** Each open stream may have a few batches waiting here. */
   private static final int MAX_STREAMS = 16;
@@ -56,15 +59,20 @@ final class Scatter implements AutoCloseable {
   private final Set<Call> calls = new LinkedHashSet<>();
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
 
-  private long watchNanos;
+  private final long startNanos = System.nanoTime();
+  private final int firstCalls;
+
+  private long watchNanos = startNanos + SLOW_NANOS;
+
+  /** The age at which a call lags; known once three quarters of the first calls have ended. */
+  private long lagNanos = Long.MAX_VALUE;
 
   Scatter(Errand errand, Context context) {
     this.errand = errand;
     this.context = context;
     errand.needs().forEach(need -> open.put(need.route().range().getId(), need));
-    long now = System.nanoTime();
-    this.watchNanos = now + SLOW_NANOS;
-    launch(errand.work().getScan().getCombine(), now);
+    launch(errand.work().getScan().getCombine(), startNanos);
+    this.firstCalls = calls.size();
   }
 
   /** The next reply that adds to the answer; null once every range is ticked off. */
@@ -157,12 +165,17 @@ final class Scatter implements AutoCloseable {
     }
     if (leftOver || errand.streams()) {
       launch(false, now);
+    } else if (lagNanos == Long.MAX_VALUE && 4 * calls.size() <= firstCalls && firstCalls > 1) {
+      lagNanos = Math.max(LEAST_LAG_NANOS, (now - startNanos) * 3 / 2);
+      watchNanos =
+          Math.min(watchNanos - now, startNanos + lagNanos + MILLISECONDS.toNanos(1) - now) + now;
     }
   }
 
   private void watch(long now) {
     for (Call call : calls) {
-      if (call.overNanos(SLOW_NANOS, now) && !call.needs().stream().allMatch(Need::done)) {
+      boolean slow = call.overNanos(Math.min(SLOW_NANOS, lagNanos), now);
+      if (slow && !call.needs().stream().allMatch(Need::done)) {
         call.node().ping(now);
         if (!call.overdue() && (call.node().suspect(now) || worthHedging(call, now))) {
           call.markOverdue();
@@ -182,7 +195,7 @@ final class Scatter implements AutoCloseable {
   private boolean worthHedging(Call call, long now) {
     return !errand.streams()
         && !call.relayed()
-        && call.overNanos(SLOW_NANOS + 4 * call.workNanos(), now)
+        && call.overNanos(Math.min(lagNanos, SLOW_NANOS + 4 * call.workNanos()), now)
         && context.hedges.spend();
   }
 
