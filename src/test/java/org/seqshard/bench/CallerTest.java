@@ -1,5 +1,7 @@
 package org.seqshard.bench;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -94,6 +96,30 @@ class CallerTest {
             });
 
     assertEquals(1, ask(slow, node(200, "other")).tries());
+  }
+
+  @Test
+  void refusalCostsNoConnection() throws Exception {
+    Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
+    URI busy =
+        node(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                connections.add(exchange.getRemoteAddress());
+              }
+              reply(exchange, 429, "{\"error\":{\"code\":\"OVERLOADED\"}}");
+            });
+    var credentials = new Credentials("token", SSLContext.getDefault());
+
+    try (var health = new NodeHealth(credentials, PATIENCE);
+        var caller = new Caller(0, List.of(busy), credentials, PATIENCE, health)) {
+      for (int i = 0; i < 3; i++) {
+        long deadline = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        assertEquals("OVERLOADED", caller.ask("SELECT 1", deadline).error());
+      }
+    }
+
+    assertEquals(1, connections.size());
   }
 
   @Test
