@@ -50,6 +50,43 @@ Helidon 4.5 finds a closed connection only when it writes, and a count writes no
 | `GET /health`: sockets, Helidon and routing | 75 µs | 52 µs |
 | `SELECT 1`: also the token, admission, the pin, a cached plan, TSV, metrics and the audit line | 122 µs | 57 µs |
 
+## Overload by ordinary censuses
+
+The light queue held 1,024 queries for up to 10 s. Under a lasting overload that makes every answer late and gives no more of them. So a user whose oldest query has waited 250 ms is refused on arrival, before the SQL is read. A user with no backlog is not touched, and with 96 places a paused node makes none.
+
+Three nodes pinned to a core each, with TLS and 1,000 genomes of 2 Mb, on a shared machine. One run each, with this rule in all; the last row is a later build with the ahead-of-time cache.
+
+| connections are served by | connections | answers a second when offered 2,000 | when offered 4,000 |
+| --- | --- | --- | --- |
+| virtual threads | 1,500 | 1,215 | 1,008 |
+| a system thread each, on two of the nodes | 3,000 | **77** | **201** (of 4,500) |
+| system threads for the first 16 a core (kept) | 3,000 | 1,909 | 1,750 |
+
+In the last row 94% of the answers at the higher rate came within 1 s. The second row's nodes were never profiled. We think that hundreds of runnable threads, all refusing in cold code, left no share of the core to the compiler and the network thread. Virtual threads have 16 carriers, which bounds that.
+
+## Where a census's fixed cost is
+
+A sampling profile of one such node at 170 censuses a second (1,000 genomes of 5 Mb, virtual threads, compiler threads left out):
+
+| | share of CPU |
+| --- | --- |
+| the network thread | 21% |
+| shard threads, of which the index is 8 points | 18% |
+| waking, parking, freezing and thawing virtual threads, and their timer | about 14% |
+| the gateway's plan and calls | about 12% |
+| HTTP and TLS | about 12% |
+| reading the SQL's shape and binding its values | 4% |
+| token, admission, metrics and audit line | 4% |
+| writing the rows | 2% |
+
+I expected a few hot spots, and no Java method had over 2%. The same three nodes took 2.7 ms for a census at 500 a second, and 1.0 ms at 3,000. At 30 a second an earlier build took 9 ms, background work included. So most of the cost is in waking up and in cold processor caches, and fewer instructions would gain little.
+
+Fewer wake-ups do gain. Helidon serves a connection on a virtual thread, which is woken through a poller and a carrier, and wakes a timer's thread for each timed wait. Moved to a system thread, the requests took 1.15 to 1.46 CPU s in each of three 8 s windows on two nodes, against 1.60 to 1.79 on the third, which was left as it was. Helidon also asked each TLS request for a client certificate, which threw an exception: 1.6%.
+
+Huge pages for the heap and the code, and letting the compiler inline gRPC and protobuf, were each tried on one node of three. Neither showed beyond the differences between nodes.
+
+The first query at a new version builds its tables of samples and tags: 11 to 28 ms for 9,000 samples, once on each node for each batch. That is too rare to reach the 99th percentile, and was left.
+
 ## Still weak
 
 - Queries that wait for the heavy lane have begun, and hold their first rows and their streams from the shards.

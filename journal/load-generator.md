@@ -35,6 +35,18 @@ The weakness showed in the first run. With the machine starved, health checks of
 out, and 97 of the 3,000 censuses of a window were moved. None failed, but it shifts load between nodes.
 Hence `--patience`, and the `retried` column that shows when it happens.
 
+## A generator that falls behind
+
+Offered 1,000 censuses a second, 69 machines that could answer 600 gave 190. With 260 connections no node held
+more than four requests, so their queues cannot have been the cause. The queue was in the generator. Once it
+was 10 s behind, it sent each census with a moment left, timed it out, dropped the connection and shook hands
+again. Each health check was a new TLS connection too, and so was the request after any refusal. This comes
+from reading the code; the collapse was not reproduced with the old generator.
+
+Now a census that is 5 s late fails unsent, which is stricter than before. The node is told the time that is
+left, so that it gives up first and the connection survives. Health checks keep a connection. Three one-core
+nodes that had just answered 2,940 a second were then offered 6,000 over 1,500 connections, and gave 2,280.
+
 ## Checking every answer
 
 The reference takes 10.5 CPU seconds for 50 motifs on one 50 Mb sample, so a minute of traffic would

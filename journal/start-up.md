@@ -20,9 +20,31 @@ I had assumed that Calcite was the cold part, since its first call takes over a 
 
 The HTTP port stays shut until then. At first it opened at once and answered 503, but a plain client takes a 503 for a failed query, and a refused connection for a reason to try the next node. After 20 s the port opens anyway, so that a node without a majority can say so.
 
-## The class cache
+## The ahead-of-time cache
 
-JDK 25's ahead-of-time cache halves a node's start. It costs about 70 s of CPU and 150 MB, for each build and each JDK. So a release archive makes it on first use, and a checkout, which is rebuilt at every edit, only if asked.
+On 69 one-core machines each node saw ten censuses a second. At that rate code that runs once a census needs over eight minutes to earn the optimising compiler, C2. JDK 25's cache can hold the compiler's profiles, and a method that was hot in training then skips the slow profiling tier. The first cache was trained on one node without TLS, which made no remote call. It now comes from four nodes with TLS, four loads and the benchmark's traffic, whose clients run in other processes.
+
+Three restarted nodes, pinned to a core each, with TLS and 1,000 genomes of 5 Mb, were sent 30 censuses a second in all. One run each on a shared machine, so only large differences count. CPU is that of all three; the last two columns cover the 30 s of traffic.
+
+| | CPU s to start | p50 / p99 in the first 10 s, ms | at 20 to 30 s | compilers' CPU s | other CPU s |
+| --- | --- | --- | --- | --- | --- |
+| no cache | 50 | 28 / 272 | 13 / 35 | 14 | 19 |
+| the cache (kept) | 26 | 22 / 77 | 11 / 31 | 19 | 14 |
+| the cache, `AOTCompileEagerly`, compilers at nice 8 | 36 | 18 / 92 | 10 / 30 | 47 | 15 |
+| the cache, thresholds at a tenth, compilers at nice 8 | 37 | 50 / 169 | 27 / 76 | 77 | 27 |
+| the cache, thresholds at a tenth, C1 alone | 18 | 7 / 47 | 8 / 12 | 2 | 10 |
+
+C1 alone wins on a thin stream, but at 400 a second it took 5.5 ms a census where C2 took 3.7, and that is for good. It would be the choice for a node that is never busy.
+
+The cache does not make compiling cheaper: C2 still needs about 20 s on each node. It lets that start at once. Sent 400 a second from the moment of opening, nodes with the cache still had a median of 821 ms for 10 s in one run.
+
+**A wrong turn.** Running the compilers at nice 5, behind queries, looked free on the thin stream, and was shipped (`f3a85d5`). Then cold nodes were sent 500 a second over 60 connections. After 30 s two of the three still had 3,400 and 4,500 methods in the compilers' queues, and the median was 5 s: slow code kept the core busy, and the busy core kept the code slow. The JVM has one priority for both compilers, so they run level with queries.
+
+With a cache, the JVM waits 100 to 250 times as long before it profiles a method that training saw but did not optimise. The rehearsal has no joins or listings, so those factors are set to 1. That is a precaution, and was not measured.
+
+G1's pauses on one core were 3 to 35 ms through a load and an overload, so no other collector was tried.
+
+The cache costs three CPU minutes and 170 MB, for each build and each JDK. So a release archive makes it on first use, and a checkout, which is rebuilt at every edit, only for `node` or if asked. The JVM ignores it if a jar's date has changed, so the launcher gives the jars a fixed date.
 
 Its cache of machine code for adapters is turned off: a node started with it warned that it could not link one of them.
 
