@@ -45,6 +45,9 @@ public interface Catalog {
   /** Whether this node leads the voters. Two may think so for a moment, so it is only a hint. */
   boolean isLeader();
 
+  /** Whether this node passes on the voters' words to its squad, as far as it knows. */
+  boolean isRelay();
+
   /** Calls the listener with new states, in order, perhaps skipping some. It must not block. */
   void onChange(Consumer<CatalogState> listener);
 }

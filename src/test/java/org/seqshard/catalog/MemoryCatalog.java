@@ -126,6 +126,11 @@ public final class MemoryCatalog {
     }
 
     @Override
+    public boolean isRelay() {
+      return false;
+    }
+
+    @Override
     public boolean isLeader() {
       return state().nodes().keySet().stream().filter(this::isUp).limit(1).anyMatch(node::equals);
     }

@@ -234,6 +234,14 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public boolean isRelay() {
+    CatalogState state = current();
+    return state.head().getLarge()
+        && !state.voters().contains(record.getName())
+        && watch.relays(state).isEmpty();
+  }
+
+  @Override
   public void onChange(Consumer<CatalogState> listener) {
     history.onChange(listener);
   }

@@ -44,6 +44,7 @@ public final class NodeMeters {
         "Nodes in touch with the voters",
         () -> catalog.current().nodes().keySet().stream().filter(catalog::isUp).count());
     add("leader", "1 on the node that leads the voters", () -> catalog.isLeader() ? 1 : 0);
+    add("relay", "1 on a node that relays for its squad", () -> catalog.isRelay() ? 1 : 0);
     add("ranges", "Bin and suffix ranges", () -> catalog.current().ranges().size());
     add(
         "ranges.unavailable",

@@ -35,9 +35,12 @@ public enum Fault {
   ONE_WAY_CALLS(Reach.ONE),
   FULL_DISK(Reach.ONE),
   HUNG_DISK(Reach.ONE),
+  STALLING_DISK(Reach.ONE),
   POWER_LOSS(Reach.ONE),
   CUT_ONE_LINK(Reach.TWO),
   CUT_OFF_TWO(Reach.TWO),
+  CUT_TWO_FROM_VOTERS(Reach.TWO),
+  CUT_IN_TWO(Reach.ALL),
   POWER_LOSS_ALL(Reach.ALL);
 
   private enum Reach {
@@ -113,6 +116,7 @@ public enum Fault {
       case KILL_DURING_BACKUP -> Plots.killDuringBackup(scene);
       case KILL_ALL_RECOVER_WITHOUT_ONE -> Plots.recoverWithoutOne(scene);
       case HUNG_DISK -> Plots.hangDisk(scene);
+      case STALLING_DISK -> Plots.stallDisk(scene);
       case DAMAGE_CATALOG -> {
         victim.kill();
         Damage.inflict(victim, "catalog", 2, scene.random());
@@ -132,7 +136,7 @@ public enum Fault {
         scene.cutPower(scene.victims());
         scene.lingerUpTo(3);
       }
-      case CUT_OFF, CUT_OFF_TWO, CUT_ONE_LINK, ONE_WAY_PACKETS, ONE_WAY_CALLS -> {
+      case CUT_OFF, CUT_OFF_TWO, CUT_TWO_FROM_VOTERS, CUT_IN_TWO, CUT_ONE_LINK, ONE_WAY_PACKETS, ONE_WAY_CALLS -> {
         partition(scene);
         scene.linger();
         Network.heal();
@@ -148,6 +152,11 @@ public enum Fault {
       case ONE_WAY_PACKETS -> Network.dropPackets(from, to);
       case ONE_WAY_CALLS -> Network.dropCalls(from, to);
       case CUT_ONE_LINK -> Network.separate(List.of(scene.victim()), scene.victims().subList(1, 2));
+      case CUT_TWO_FROM_VOTERS -> Network.separate(scene.victims(), scene.otherVoters());
+      case CUT_IN_TWO -> {
+        List<Machine> half = scene.victims().subList(0, scene.victims().size() / 2);
+        Network.separate(half, scene.cluster().without(half));
+      }
       default -> Network.separate(from, to);
     }
   }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.regex.Pattern;
 import org.seqshard.client.Call;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
@@ -17,8 +16,6 @@ import org.seqshard.faults.workload.Workload;
 /** Deals faults from a shuffled deck, each once the cluster has recovered from the last. */
 public record Nemesis(
     Cluster cluster, Workload workload, Inspector inspector, SplittableRandom random) {
-  private static final Pattern LEADS = Pattern.compile("(?m)^seqshard_leader 1");
-
   /** Stops early if the cluster does not recover, since one more fault might rightly lose data. */
   public void rage(List<Fault> kinds, Duration duration) {
     long deadline = System.nanoTime() + duration.toNanos();
@@ -37,14 +34,19 @@ public record Nemesis(
   private boolean inflict(Fault fault) {
     List<Machine> machines = new ArrayList<>(cluster.machines());
     Collections.shuffle(machines, random);
+    List<Machine> relays = withRole(machines, "relay");
+    List<Machine> leaders = withRole(machines, "leader");
     if (random.nextBoolean()) {
-      List<Machine> leaders = machines.stream().filter(this::leads).toList();
-      machines.removeAll(leaders);
-      machines.addAll(0, leaders);
+      putFirst(machines, leaders);
+    }
+    if (!relays.isEmpty() && random.nextBoolean()) {
+      putFirst(machines, relays);
     }
     List<Machine> victims = machines.subList(0, fault.victims(machines.size()));
     List<Integer> nodes = victims.stream().map(Machine::index).toList();
-    String detail = leads(victims.getFirst()) ? "leader first" : "";
+    Machine first = victims.getFirst();
+    String detail =
+        leaders.contains(first) ? "leader first" : relays.contains(first) ? "relays first" : "";
     Recorder recorder = inspector.recorder();
     long start = recorder.now();
     System.err.printf("%4d s  %s %s %s%n", start / 1_000_000, fault, nodes, detail);
@@ -63,11 +65,20 @@ public record Nemesis(
     return whole;
   }
 
-  private boolean leads(Machine machine) {
+  private static void putFirst(List<Machine> machines, List<Machine> some) {
+    machines.removeAll(some);
+    machines.addAll(0, some);
+  }
+
+  private List<Machine> withRole(List<Machine> machines, String role) {
+    return machines.stream().filter(machine -> hasRole(machine, role)).toList();
+  }
+
+  private boolean hasRole(Machine machine, String role) {
     try {
       String metrics =
           inspector.client().send(machine.addresses().url(), Call.get("/metrics")).text();
-      return LEADS.matcher(metrics).find();
+      return metrics.contains("\nseqshard_" + role + " 1");
     } catch (SeqshardException _) {
       return false;
     }

@@ -4,6 +4,8 @@ import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -20,6 +22,8 @@ import org.seqshard.faults.workload.Target;
 /** Faults of several steps. */
 final class Plots {
   private static final int BLOWS_IN_A_STORM = 20;
+  private static final Duration STALL = Duration.ofSeconds(22);
+  private static final int HUNG_DISK_EXIT_CODE = 1;
 
   private Plots() {}
 
@@ -156,7 +160,19 @@ final class Plots {
     } finally {
       victim.disk().thaw();
     }
-    victim.killUnlessEnded();
+    if (victim.death().filter(code -> code != HUNG_DISK_EXIT_CODE).isEmpty()) {
+      victim.killUnlessEnded();
+    }
+  }
+
+  /** Longer in all than a disk may hang, but it answers in between, so the node must not end. */
+  static void stallDisk(Scene scene) {
+    for (int stall = 0; stall < 2; stall++) {
+      scene.victim().disk().freeze();
+      Uninterruptibles.sleepUninterruptibly(STALL);
+      scene.victim().disk().thaw();
+      scene.lingerUpTo(2);
+    }
   }
 
   /** Faults that overlap, with no time to recover. None destroys anything that was synced. */

@@ -25,6 +25,15 @@ record Scene(
     return cluster.without(victims);
   }
 
+  List<Machine> otherVoters() {
+    List<String> voters =
+        inspector.status(victim().addresses().url()).nodes().stream()
+            .filter(ClusterStatus.Node::voter)
+            .map(ClusterStatus.Node::name)
+            .toList();
+    return others().stream().filter(other -> voters.contains(other.addresses().name())).toList();
+  }
+
   /** Shorter than it takes to find a node down, longer than that, or enough to replace a voter. */
   void linger() {
     int dice = random.nextInt(10);

@@ -8,6 +8,7 @@ import static org.seqshard.faults.verdict.Promise.REVOKED_TOKENS_STAY_OUT;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.faults.history.Event;
@@ -17,6 +18,9 @@ import org.seqshard.faults.history.History;
 /** Which calls may fail, and in what words. */
 record FailureRules(
     History history, List<Event.Fault> faults, Timeline timeline, Sightings sightings) {
+  /** After these the node that was struck must answer like any other. */
+  private static final Set<String> BORNE = Set.of("DAMAGE_FILES", "FLIP_BITS", "FLOOD");
+
   List<Finding> findings() {
     List<Finding> findings = new ArrayList<>();
     for (Event event : history.events()) {
@@ -51,7 +55,7 @@ record FailureRules(
     List<Event.Fault> active = during(asked.start(), asked.end());
     boolean nodeSound =
         history.run().faultsKnown()
-            && active.stream().noneMatch(fault -> fault.nodes().contains(asked.node()));
+            && active.stream().filter(fault -> !BORNE.contains(fault.kind())).noneMatch(fault -> fault.nodes().contains(asked.node()));
     boolean named =
         switch (failure.code()) {
           case RANGES_UNAVAILABLE -> failure.missingRanges() > 0;

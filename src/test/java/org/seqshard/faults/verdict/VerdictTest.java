@@ -117,6 +117,14 @@ class VerdictTest {
   }
 
   @Test
+  void nodeWithDamagedFilesMustStillAnswer() throws IOException {
+    var flips = new Event.Fault(15, 100, "FLIP_BITS", List.of(0), "");
+    assertEquals(
+        List.of(Promise.FAILURES_ARE_NAMED),
+        broken(flips, unanswered(20, ErrorCode.UNAVAILABLE, 0)));
+  }
+
+  @Test
   void onlyTheFaultyNodeMayFail() throws IOException {
     assertEquals(List.of(), broken(fault(0), unanswered(20, ErrorCode.NO_QUORUM, 0)));
     assertEquals(

@@ -49,6 +49,15 @@ public record Inspector(Client client, Recorder recorder) {
     return client.send(node, Call.get("/v1/status")).json(ClusterStatus.class);
   }
 
+  /** Five nodes or more keep a third copy, whose lack {@code status} does not call a problem. */
+  List<String> lackingThirdCopies() {
+    ClusterStatus status = status(client.nodes().getFirst());
+    return status.ranges().stream()
+        .filter(range -> status.nodes().size() >= 5 && range.available() < 3)
+        .map(range -> "No third copy of " + range)
+        .toList();
+  }
+
   private List<String> problems() {
     List<String> problems = new ArrayList<>();
     for (URI node : client.nodes()) {

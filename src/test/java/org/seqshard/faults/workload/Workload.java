@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import org.seqshard.client.Call;
 import org.seqshard.client.Client;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Genomes;
@@ -83,6 +84,7 @@ public final class Workload implements AutoCloseable {
     loop(revoked::takeTurn);
     SplittableRandom dice = random.split();
     loop(() -> purgeAtTimes(dice));
+    loop(this::exportFoundingSample);
   }
 
   /** Waits for no reply, so a paused node wakes to queries that were sent after newer versions. */
@@ -95,6 +97,21 @@ public final class Workload implements AutoCloseable {
           probesInFlight.decrementAndGet();
         });
     sleepUninterruptibly(PROBE_GAP);
+  }
+
+  /** It never changes, so whatever arrives whole can be judged without a version. */
+  private void exportFoundingSample() {
+    sleepUninterruptibly(Duration.ofMillis(500));
+    try {
+      export(Edits.FOUNDING.samples().getFirst().name());
+    } catch (SeqshardException _) {
+      // Only the exports after the faults must succeed.
+    }
+  }
+
+  private void export(String sample) {
+    String fasta = session.client().send(Call.get("/v1/fasta").with("sample", sample)).text();
+    session.recorder().add(new Event.Exported(sample, Genomes.digest(fasta)));
   }
 
   private boolean make(Edit edit) {
@@ -170,6 +187,7 @@ public final class Workload implements AutoCloseable {
     for (Future<?> loop : loops) {
       loop.get();
     }
+    inspector.await("the third copies", inspector::lackingThirdCopies);
     readEverything();
     inspector.await("the last purge", () -> writer.purge(CLEAN_UP_SECONDS));
     readEverything();
@@ -192,10 +210,7 @@ public final class Workload implements AutoCloseable {
         }
       }
     }
-    for (String name : client.query("SELECT sample FROM samples").text().lines().skip(1).toList()) {
-      String fasta = client.send(Call.get("/v1/fasta").with("sample", name)).text();
-      session.recorder().add(new Event.Exported(name, Genomes.digest(fasta)));
-    }
+    client.query("SELECT sample FROM samples").text().lines().skip(1).forEach(this::export);
   }
 
   @Override
