@@ -9,7 +9,8 @@ import org.seqshard.wire.Forecast;
  * moment at which it spoke, and the best forecast so far wins.
  */
 final class Testimony {
-  private static final int EPOCHS_KEPT = 16;
+  /** A majority may still show an epoch that this voter has left. */
+  private static final int PAST_EPOCHS_KEPT = 16;
 
   private final NavigableMap<Long, Long> atLeastFrom = new TreeMap<>();
   private final NavigableMap<Long, Long> atMostUntil = new TreeMap<>();
@@ -24,7 +25,8 @@ final class Testimony {
       atLeastFrom.merge(epoch, spoken.plus(starts).latestNanos(), Math::min);
       atMostUntil.merge(epoch, spoken.plus(ends).earliestNanos(), Math::max);
     }
-    while (atLeastFrom.size() > EPOCHS_KEPT) {
+    long shown = steps == 0 ? 0 : forecast.getSteps(0).getEpoch();
+    while (atLeastFrom.headMap(shown).size() > PAST_EPOCHS_KEPT) {
       atLeastFrom.pollFirstEntry();
       atMostUntil.pollFirstEntry();
     }

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,6 +52,28 @@ class LeasesTest {
     world.run();
     assertEquals(0, world.staleReads);
     assertTrue(world.misses < world.reads / 20, world.misses + " of " + world.reads);
+  }
+
+  @Test
+  void burstOfEpochsWithinOneDelayLeavesTheShownOneReadable() {
+    var catalog = new MemoryCatalog(Settings.getDefaultInstance(), VOTERS);
+    CatalogState shown = catalog.state();
+    var now = new AtomicLong();
+    var voter = new Timeline(now::get);
+    var leases = new Leases();
+    voter.learn(shown.epoch(), LEASE);
+    leases.learn(shown);
+    now.addAndGet(2 * LEASE);
+
+    for (int keep = 1; keep <= 100; keep++) {
+      catalog.submit(Command.newBuilder().setKeepVersions(keep)).orThrow();
+      voter.learn(catalog.state().epoch(), LEASE);
+      leases.learn(catalog.state());
+      long time = now.addAndGet(MILLI);
+      leases.hear(VOTERS.getFirst(), voter.forecast(), new Moment(time, time));
+
+      assertEquals(Optional.of(shown), leases.readable(time, time), "after " + keep);
+    }
   }
 
   /** Shows that the simulation can see a stale read, and that the bound on drift is needed. */
