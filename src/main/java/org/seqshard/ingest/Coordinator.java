@@ -83,12 +83,26 @@ final class Coordinator {
     } catch (SeqshardException e) {
       throw explain(e, uploads(revision));
     }
-    // Changes that need no build, such as a removal, have not had to wait for this one.
-    Revision newest = reviseNewest(generation);
-    if (!newest.additions().equals(revision.additions())) {
-      throw new SeqshardException(ErrorCode.UNAVAILABLE, "Another change got ahead of the build.");
+    return commitBuilt(revision, generation, files.toBuilder().setBuild(id).build());
+  }
+
+  /** Changes that need no build, such as a removal, do not wait for this one, nor undo its work. */
+  private Outcome commitBuilt(Revision built, int generation, CommitVersion files) {
+    while (true) {
+      long known = catalog.current().version();
+      Revision newest = reviseNewest(generation);
+      if (!newest.additions().equals(built.additions())) {
+        throw new SeqshardException(
+            ErrorCode.UNAVAILABLE, "Another change got ahead of the build.");
+      }
+      try {
+        return commit(newest, files);
+      } catch (SeqshardException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE || catalog.current().version() == known) {
+          throw e;
+        }
+      }
     }
-    return commit(newest, files.toBuilder().setBuild(id).build());
   }
 
   /** A node that was spared all work and is still at fault cannot hand out its uploads. */
@@ -99,9 +113,19 @@ final class Coordinator {
     return stuck.isEmpty() ? failure : Receipts.lost(stuck);
   }
 
+  /**
+   * A version shows only a delay after it commits. A commit must build on it at once, but a repeat
+   * may not name it before every query would read it.
+   */
   private Revision reviseNewest(int generation) {
     try (Pin pin = catalog.pin()) {
-      return revise(pin.state(), generation);
+      Revision shown = revise(pin.state(), generation);
+      CatalogState committed = catalog.current();
+      if (shown.earlierOutcome().isPresent() || committed.version() == pin.state().version()) {
+        return shown;
+      }
+      Revision newest = revise(committed, generation);
+      return newest.earlierOutcome().isPresent() ? shown : newest;
     }
   }
 

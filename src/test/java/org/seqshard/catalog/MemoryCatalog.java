@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
@@ -25,6 +26,11 @@ public final class MemoryCatalog {
   private final Map<String, Duration> down = new HashMap<>();
   private final Queue<Long> pinned = new PriorityQueue<>();
   private CatalogState state;
+
+  /** Gives the state that pins show, which in a real cluster lags behind the newest. */
+  public volatile UnaryOperator<CatalogState> shown = UnaryOperator.identity();
+
+  public volatile Consumer<Command.Builder> beforeSubmit = _ -> {};
 
   public MemoryCatalog(Settings settings, List<String> nodes) {
     var admin = Tokens.user("admin", UserRecord.Role.ADMIN, ADMIN_TOKEN);
@@ -91,7 +97,7 @@ public final class MemoryCatalog {
       synchronized (MemoryCatalog.this) {
         long index = state.index();
         pinned.add(index);
-        return new Pin(state, () -> release(index));
+        return new Pin(shown.apply(state), () -> release(index));
       }
     }
 
@@ -108,6 +114,7 @@ public final class MemoryCatalog {
 
     @Override
     public Outcome submit(Command.Builder command) {
+      beforeSubmit.accept(command);
       return MemoryCatalog.this.submit(command);
     }
 

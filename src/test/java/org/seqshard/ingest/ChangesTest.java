@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.Patience;
@@ -171,6 +173,37 @@ class ChangesTest {
         "Did you mean",
         () -> cluster.commit(new Change(null, false, List.of("S"))));
     assertEquals(new Outcome(4, true), cluster.load(List.of(second)));
+    cluster.assertHoldsExactly(List.of(tagged(first, "x"), second));
+  }
+
+  @Test
+  void changeDoesNotWaitForTheLastVersionToShow() {
+    cluster.load(List.of(first, second));
+    CatalogState shown = cluster.catalog.state();
+    cluster.catalog.shown = _ -> shown;
+
+    commit(new Change.Sample(first.name(), null, List.of("x"), null, null));
+
+    assertEquals(
+        new Outcome(3, true), cluster.commit(new Change(null, false, List.of(second.name()))));
+  }
+
+  @Test
+  void loadThatIsOvertakenAtItsCommitIsNotBuiltAgain() {
+    cluster.load(List.of(first));
+    var builds = new AtomicInteger();
+    var overtaken = new AtomicBoolean();
+    cluster.catalog.beforeSubmit =
+        command -> {
+          builds.addAndGet(command.hasBeginBuild() ? 1 : 0);
+          if (command.hasCommitVersion() && !overtaken.getAndSet(true)) {
+            commit(new Change.Sample(first.name(), null, List.of("x"), null, null));
+          }
+        };
+
+    assertEquals(new Outcome(3, true), cluster.load(List.of(second)));
+
+    assertEquals(1, builds.get());
     cluster.assertHoldsExactly(List.of(tagged(first, "x"), second));
   }
 

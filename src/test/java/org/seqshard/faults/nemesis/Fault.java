@@ -136,7 +136,13 @@ public enum Fault {
         scene.cutPower(scene.victims());
         scene.lingerUpTo(3);
       }
-      case CUT_OFF, CUT_OFF_TWO, CUT_TWO_FROM_VOTERS, CUT_IN_TWO, CUT_ONE_LINK, ONE_WAY_PACKETS, ONE_WAY_CALLS -> {
+      case CUT_OFF,
+          CUT_OFF_TWO,
+          CUT_TWO_FROM_VOTERS,
+          CUT_IN_TWO,
+          CUT_ONE_LINK,
+          ONE_WAY_PACKETS,
+          ONE_WAY_CALLS -> {
         partition(scene);
         scene.linger();
         Network.heal();

@@ -55,7 +55,9 @@ record FailureRules(
     List<Event.Fault> active = during(asked.start(), asked.end());
     boolean nodeSound =
         history.run().faultsKnown()
-            && active.stream().filter(fault -> !BORNE.contains(fault.kind())).noneMatch(fault -> fault.nodes().contains(asked.node()));
+            && active.stream()
+                .filter(fault -> !BORNE.contains(fault.kind()))
+                .noneMatch(fault -> fault.nodes().contains(asked.node()));
     boolean named =
         switch (failure.code()) {
           case RANGES_UNAVAILABLE -> failure.missingRanges() > 0;

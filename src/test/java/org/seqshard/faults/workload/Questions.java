@@ -48,8 +48,10 @@ record Questions(List<String> light, List<String> heavy) {
     light.add("SELECT sample, track, chrom_start FROM regions WHERE name IN ('gene0', 'peak1')");
     light.add(
         "SELECT sample, track, name FROM regions WHERE chrom = 'chr1' AND chrom_start < 20000");
-    light.add(LISTING + near(Motifs.random(random).substring(0, 5) + "RYN", 0) + " AND pam = 'NGG'");
-    light.add("SELECT sample, track, covered_bases(locus) AS bases FROM regions GROUP BY sample, track");
+    light.add(
+        LISTING + near(Motifs.random(random).substring(0, 5) + "RYN", 0) + " AND pam = 'NGG'");
+    light.add(
+        "SELECT sample, track, covered_bases(locus) AS bases FROM regions GROUP BY sample, track");
     light.add(
         "SELECT sample, locus, distance(locus, 'gene', 'same') AS gap FROM matches WHERE "
             + near(motifs.repeat(random), 2));
