@@ -61,4 +61,4 @@ The seek takes 23 to 35 µs here, not 15, and the related cohort 0.046 bytes a b
 
 The cost also grows more than hoped. On 1.7 Gb in 200 ranges of three runs, a random motif took 79 µs and a single-copy one 122 µs, with 24 candidates, from 28 ranges. That is about three times the work for 15 times the text, which fits each run being searched on its own. A repeat costs about 50 ns a candidate.
 
-Next to try: comparing a line with one vector instruction, and expanding a look-up once for all the runs of a range.
+These figures are from before runs were checked as they are read. [Batches of motifs](motif-batches.md) has the layout that replaced the words, and the seek's present cost.

@@ -9,7 +9,7 @@ import org.seqshard.index.dna.Candidate;
  *
  * <pre>
  * high  key (48 bits), top of the pointer (15)
- * low   rest of the pointer (36), left (24)
+ * low   rest of the pointer (33), left (24)
  * </pre>
  */
 final class Entry {

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import org.seqshard.spill.Bisect;
 import org.seqshard.wire.Bound;
 
-/** Reads whole entries of a run, some of one line at a time. For one thread. */
+/** Reads whole entries of a run, some of one line at a time. For one request, on one thread. */
 final class RunRows {
   /** With this many rows for each, listing a family in vain costs less than looking for it. */
   private static final int ROWS_TO_LIST_A_FAMILY = 32;
