@@ -17,8 +17,11 @@ import org.seqshard.wire.Scan;
 
 /** Lists hits a column at a time, since the carriers of a hit differ in few of their fields. */
 final class HitListing {
-  /** Each batch costs a message, and some wakes of threads on two nodes. */
-  private static final int BATCH_ROWS = 4 * RowBatch.USUAL_ROWS;
+  /**
+   * Each batch costs two messages and some wakes of threads, but a listing whose client stalls holds
+   * one.
+   */
+  private static final int BATCH_CELLS = 1 << 16;
 
   /** Keeps a batch of long names or sequences within a message. */
   private static final int BATCH_LETTERS = 1 << 19;
@@ -49,7 +52,7 @@ final class HitListing {
     int length = hit.matcher.pattern().motifLength();
     for (int column = 0; column < fields.length; column++) {
       if (cells[column].length < end) {
-        cells[column] = Arrays.copyOf(cells[column], Math.min(4 * end, end + BATCH_ROWS / 4));
+        cells[column] = Arrays.copyOf(cells[column], Math.min(4 * end, end + RowBatch.USUAL_ROWS));
       }
       long[] values = cells[column];
       switch (fields[column]) {
@@ -66,7 +69,7 @@ final class HitListing {
       }
     }
     rows = end;
-    if (rows >= BATCH_ROWS || letters > BATCH_LETTERS) {
+    if (rows * Math.max(1, fields.length) >= BATCH_CELLS || letters > BATCH_LETTERS) {
       flush();
     }
   }
