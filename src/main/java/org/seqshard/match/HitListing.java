@@ -18,8 +18,8 @@ import org.seqshard.wire.Scan;
 /** Lists hits a column at a time, since the carriers of a hit differ in few of their fields. */
 final class HitListing {
   /**
-   * Each batch costs two messages and some wakes of threads, but a listing whose client stalls holds
-   * one.
+   * Each batch costs two messages and some wakes of threads, but a listing whose client stalls
+   * holds one.
    */
   private static final int BATCH_CELLS = 1 << 16;
 
