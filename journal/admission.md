@@ -85,6 +85,16 @@ Fewer wake-ups do gain. Helidon serves a connection on a virtual thread, which i
 
 Huge pages for the heap and the code, and letting the compiler inline gRPC and protobuf, were each tried on one node of three. Neither showed beyond the differences between nodes.
 
+Three nodes and the client on four cores of a shared machine answered 800 censuses a second over 260 plain connections, on 1,000 genomes of 2 Mb. These are three 10 s windows of one run each, from 45 s into the traffic. The later commits have the cache, and changes to the calls and the index as well. The first had the cores nearly full.
+
+| commit | answers a CPU second, nodes and client | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| `2ddbe88` | 198, 199, 217 | 35.9 | 273 |
+| `510f7b8` | 399, 322, 326 | 2.4 | 10.7 |
+| `ea2d613` | 352, 360, 346 | 2.4 | 8.6 |
+
+That is short of 500. The index is a tenth of the last row. The next thing to try is to run short shard requests on the thread that received them, which saves two wake-ups a call.
+
 The first query at a new version builds its tables of samples and tags: 11 to 28 ms for 9,000 samples, once on each node for each batch. That is too rare to reach the 99th percentile, and was left.
 
 ## Still weak
