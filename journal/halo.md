@@ -20,7 +20,26 @@ Peaks more than 100 kb from any gene, on three nodes with 100 genomes of 20 Mb (
 | row by row, on the gateway | 250 | 306 |
 | `bedtools window -v` | | 562 |
 
-The cost is twelve packed numbers a list, and a list for every bin of an annotated contig, even an empty one. That share of the bytes was not measured apart. Covered bases need no exchange either: bins tile a contig, so their clipped unions add up.
+The cost was twelve packed numbers a list, and a list for every bin of an annotated contig, even an empty one. That share of the bytes was not measured apart. Covered bases need no exchange either: bins tile a contig, so their clipped unions add up.
+
+## The nearest region
+
+`nearest` first ran on the gateway, which fetched the track of every sample that came up. That lost to bedtools (331 ms against 256, on 100 genomes of 20 Mb). It was worse for a motif's few hits: 64 rows fetched 64,000 genes.
+
+The summaries already gave the distance, but not the region. A bin could have answered where the nearest lies in its halo and left the rest to the gateway, but one such row fetches its sample's whole track. So a list now also keeps, for each strand and side, the other end and the name of the nearest region past its halo. The end is stored as its excess over a number that was there, which is nearly always zero, and the name is shared through the block's pool. A comparison such as `distance(…) > 100000` needs none of this: it becomes track tests.
+
+Three nodes, 64 genomes of 50 Mb, shared machine. Each figure is the nodes' CPU in the last three of four rounds of 2.5 s, and both builds gave the same rows.
+
+| ms | on the gateway (2ddbe88) | on the shards (459452f) |
+| --- | --- | --- |
+| a motif's 64 hits, with gene and distance | 132 to 153 | 1.9 to 4.6 |
+| sum of 223,274 peaks' distances, by sample | 376 to 431 | 94 to 107 |
+| their distances to two tracks, listed | 652 to 854 | 154 to 169 |
+| peaks over 100 kb from a gene | 343 to 384 | 32 to 36 |
+
+The first version (a0b24c0) made the nearest region the right side of the scan's one join. A second track then went to the gateway again, and was the worst gap among [the features' timings](analyst-features.md). A scan now takes any number.
+
+A sum of distances still sends a row for each region. Pairs of a join still use the gateway: a pair is reported in the bin of its later start, where the summaries cannot break ties among the regions that overlap a long row.
 
 ## How wide
 

@@ -12,7 +12,15 @@ Only the third was built; the others were set aside on paper.
 2. **Rebuild only the sample's families, under new keys**, as first designed. A genome has a bin in nearly every family of its species, so that is nearly everything. Every other sample's directory and regions would need the new keys too.
 3. **Tile every range again** from the bins that remain, with the ordinary build, and replace all files of both indexes in one commit. Keys stay the same, so directories and regions are merely merged.
 
-The third has no logic of its own to get wrong, and it gives the strongest check we could think of. `PurgeTest` shows that the bin ranges' files after a purge are byte for byte those of a cluster that never had the sample, and that the suffix array has the same number of entries. It costs a tiling of the whole cohort, and every earlier version. We have not timed one at scale. On four samples of 2 Mb the command took 36 s, and clean-up alone waits 15 to 35 s.
+The third has no logic of its own to get wrong, and it gives the strongest check we could think of. `PurgeTest` shows that the bin ranges' files after a purge are byte for byte those of a cluster that never had the sample, and that the suffix array has the same number of entries. It costs a tiling of the whole cohort, and every earlier version. These are single runs, with three nodes on three cores of a busy machine:
+
+| cohort | wait, s | CPU, s |
+| --- | --- | --- |
+| 7 samples of 2 Mb | 32 | 10 |
+| 67 of 50 Mb, and 6 million more regions | 46 | 44 |
+| 399 of 50 Mb | 70 | 132 |
+
+A small purge is all waiting, since clean-up alone takes 15 to 35 s. The last took 6.6 ns of CPU a base, under half of what the nodes had spent on loading the same samples (304 s). At that rate 9,000 such genomes would take 3,000 CPU seconds, spread over the cluster.
 
 ## What verification can honestly say
 

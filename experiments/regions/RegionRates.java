@@ -132,8 +132,9 @@ final class RegionRates {
     var scan = Scan.newBuilder().setSamples(Dataset.toBytes(ids)).addMeasures(Measure.COUNT);
     scan.addOutputsBuilder().setField(Field.SAMPLE);
     scan.getLeftBuilder().getRegionsBuilder().addTracks(track);
-    Cohort.TRACKS.forEach(
-        t -> scan.addTracksBuilder().setTrack(t).putHolders(0, scan.getSamples()));
+    for (String name : Cohort.TRACKS) {
+      scan.addTracksBuilder().setTrack(name).addFirsts(0).addEnds(samples.size()).addGenerations(0);
+    }
     return scan;
   }
 
