@@ -3,6 +3,7 @@ package org.seqshard.index.bins;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -16,6 +17,10 @@ import org.seqshard.wire.PackedPiece;
 public final class PackedFasta {
   /** Room for the longest header line. */
   private static final int LARGEST_PIECE_BYTES = 17 << 20;
+
+  // Both are a few times what GenomePacker puts in a piece.
+  private static final int MOST_FIELDS = 1 << 16;
+  private static final int MOST_CHANGE_BYTES = 1 << 19;
 
   private PackedFasta() {}
 
@@ -60,10 +65,31 @@ public final class PackedFasta {
       if (in.readNBytes(bytes, 0, size) < size) {
         throw malformed(fileName);
       }
+      if (!hasShortLists(bytes)) {
+        throw malformed(fileName);
+      }
       return PackedPiece.parseFrom(bytes);
     } catch (InvalidProtocolBufferException _) {
       throw malformed(fileName);
     }
+  }
+
+  /** Parsed, an entry of one or two bytes takes up to twenty times as much of the heap. */
+  private static boolean hasShortLists(byte[] piece) throws IOException {
+    var in = CodedInputStream.newInstance(piece);
+    int fields = 0;
+    int changeBytes = 0;
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      int start = in.getTotalBytesRead();
+      if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_START_GROUP || !in.skipField(tag)) {
+        return false;
+      }
+      if (WireFormat.getTagFieldNumber(tag) == PackedPiece.CHANGES_FIELD_NUMBER) {
+        changeBytes += in.getTotalBytesRead() - start;
+      }
+      fields++;
+    }
+    return fields <= MOST_FIELDS && changeBytes <= MOST_CHANGE_BYTES;
   }
 
   static SeqshardException malformed(String fileName) {

@@ -40,6 +40,7 @@ import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.store.FileStore;
+import org.seqshard.wire.PackedPiece;
 
 class GenomeStagerTest {
   private static final int RADIUS = 500;
@@ -225,6 +226,25 @@ class GenomeStagerTest {
     for (int length = 0; length < whole.length; length++) {
       byte[] start = Arrays.copyOf(whole, length);
       assertThrows(SeqshardException.class, () -> stagePacked(start));
+    }
+  }
+
+  /** Millions of such entries fit in a piece's bytes, but not in a node's heap. */
+  @Test
+  void pieceWithOverlongListsIsRefusedBeforeItIsParsed() throws IOException {
+    var contigs = PackedPiece.newBuilder().setLast(true);
+    IntStream.range(0, 100_000).forEach(i -> contigs.addContigsBuilder().setHeader("c" + i));
+    var changes = PackedPiece.newBuilder().setLast(true);
+    changes.addAllChanges(Collections.nCopies(1_000_000, 0L));
+    for (PackedPiece piece : List.of(contigs.build(), changes.build())) {
+      var bytes = new ByteArrayOutputStream();
+      piece.writeDelimitedTo(bytes);
+      var in = new ByteArrayInputStream(bytes.toByteArray());
+
+      var refusal =
+          assertThrows(SeqshardException.class, () -> PackedFasta.read(in, "test.fa", _ -> {}));
+
+      assertEquals(ErrorCode.BAD_INPUT, refusal.code());
     }
   }
 
