@@ -73,11 +73,15 @@ final class Spread {
   }
 
   SpreadReply run() {
-    fetch.accept(tree.getFirst(), request.getFetch());
-    if (request.getNodesList().contains(tree.getFirst())) {
-      holders.add(tree.getFirst());
+    String self = tree.getFirst();
+    if (request.getNodesList().contains(self)) {
+      fetch.accept(self, request.getFetch());
+      holders.add(self);
+    } else {
+      // It must have the files, but a claim would keep a whole restore on this node's disk.
+      fetch.accept(self, request.getFetch().toBuilder().clearClaim().build());
     }
-    startChildren(0, List.of(tree.getFirst()));
+    startChildren(0, List.of(self));
     while (!awaited.isEmpty() || (!running.isEmpty() && holders.size() < request.getEnough())) {
       awaitEnd().ifPresentOrElse(this::end, this::passOverLate);
     }
