@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.seqshard.catalog.Catalog;
@@ -84,15 +85,22 @@ public final class Upkeep implements AutoCloseable {
     return tasks.stream().flatMap(kind -> kind.describe().stream()).toList();
   }
 
-  /** This and the next three each take one step, and say whether another may be due at once. */
+  /** Like the other duties, takes one step and says whether another may be due at once. */
   boolean assign() {
     return catalog.isLeader()
         && surveyor
             .survey()
-            .flatMap(survey -> new Assigner(survey.placement()).changes())
-            .map(changes -> catalog.submit(Command.newBuilder().setAssignGroups(changes)))
+            .flatMap(this::plan)
+            .map(catalog::submit)
             .filter(Outcome.Done.class::isInstance)
             .isPresent();
+  }
+
+  private Optional<Command.Builder> plan(Survey survey) {
+    return new Assigner(survey.placement())
+        .changes()
+        .map(changes -> Command.newBuilder().setAssignGroups(changes))
+        .or(() -> new Departures(catalog).next(survey.state()));
   }
 
   boolean repair() {

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -217,6 +220,46 @@ class UpkeepTest {
 
       test.assertSound();
     }
+  }
+
+  @Test
+  void nodeThatIsDrainedAndGoneLeavesTheClusterSoThatAPurgeCanSucceed() {
+    try (var test = new SteppedCluster(folder, 7, LARGE)) {
+      test.load();
+      Node gone = test.node(6);
+      gone.kill();
+      test.settle();
+      assertEquals(1, test.node(0).loads.verifyPurge(0).problems().size());
+
+      test.drain(gone.name, true);
+      test.settle();
+
+      assertFalse(test.state().nodes().containsKey(gone.name));
+      assertEquals(List.of(), test.node(0).loads.verifyPurge(0).problems());
+      test.assertSound();
+    }
+  }
+
+  @Test
+  void nodeThatTakesARestoreKeepsOnlyItsOwnRanges() throws IOException {
+    try (var old = new SteppedCluster(folder.resolve("old"), 2, LARGE);
+        var fresh = new SteppedCluster(folder.resolve("fresh"), 4, LARGE)) {
+      old.load();
+      var backup = new ByteArrayOutputStream();
+      backups(old).write(Optional.empty(), Set.of(), backup);
+
+      backups(fresh).restore(new ByteArrayInputStream(backup.toByteArray()));
+
+      assertTrue(fresh.rangesOf(fresh.node(0)).size() < fresh.state().ranges().size());
+      fresh.loaded.addAll(old.loaded);
+      fresh.assertSound();
+    }
+  }
+
+  private static Backups backups(SteppedCluster test) {
+    Node node = test.node(0);
+    return new Backups(
+        test.cluster.catalog.at(node.name), node.store, node.copy, node.loads.turns());
   }
 
   @Test
