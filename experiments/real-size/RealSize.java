@@ -54,17 +54,19 @@ public class RealSize {
   private static List<String> queries(Motifs motifs) {
     var random = new SplittableRandom(1);
     List<String> chosen = new ArrayList<>(List.of(motifs.repeat(random)));
-    for (int i = 0; i < 11; i++) {
+    for (int i = 0; i < 3; i++) {
       chosen.add(Motifs.altered(motifs.singleCopyIn(Cohort.GENE, random), i % 3, random));
     }
     return List.of(
         "SELECT sample, contigs, bases FROM samples",
         "SELECT sample, track, chrom, chrom_start, chrom_end, name FROM regions",
-        "SELECT motif, sample, chrom, chrom_start, strand, mismatches, inside(locus, 'gene')"
+        "SELECT motif, sample, chrom, chrom_start, strand, mismatches"
             + " FROM matches WHERE mismatches <= 2 AND motif IN "
             + chosen.stream().collect(Collectors.joining("', '", "('", "')")),
-        "SELECT sample, count(*), max(chrom_start) FROM matches WHERE mismatches <= 2"
-            + " AND inside(locus, 'promoter') AND motif = '%s' GROUP BY sample"
+        // The reference tries every region for every hit, so this keeps to 5 Mb around 2^31.
+        "SELECT sample, count(*), min(chrom_start), max(chrom_start) FROM matches"
+            + " WHERE mismatches <= 2 AND chrom_start BETWEEN 2145000000 AND 2150000000"
+            + " AND motif = '%s' AND inside(locus, 'gene') GROUP BY sample"
                 .formatted(chosen.getFirst()));
   }
 
