@@ -36,12 +36,108 @@ variants' pieces, and 5 ns would leave it 145 ns for seven misses, the seek and 
 samples a candidate has 164 carriers, and a hit costs 7 ns. To go further, store for each variant's piece
 which stretch of the backbone it replaces, so that its carriers come from the backbone's look-up.
 
-## Dense hits
+## Counting by words of samples
 
-Most lanes carry a hit on the backbone. Instead of bit-sliced counters, such a hit is *owed* to the 64
-lanes of a word and taken back from the few that lack it, and debts are paid once for each block. That
-needs no transposition back to sample ids. Its gain was not measured apart from other changes. A 4-letter
-motif, where it matters most, costs 5 ns a hit at 1,000 samples and 11 at 64, scan included.
+Most lanes carry a hit on the backbone. At first such a hit was *owed* to the 64 lanes of a word and
+taken back from the few that lack it (up to 2ddbe88). That still read every lane's sample once a block.
+Now a block's lanes ascend by sample, so `Long.compress` turns a word of selected samples into lanes,
+and `Long.expand` turns carriers back. Counters are one byte a sample, and eight additions count any 64.
+
+The guess was that visiting lanes was most of a count at 9,000 samples. It was 13% of a repeat census
+in genes, and [checks on read](checks-on-read.md), which came at the same time, took more than it gave.
+
+## 9,000 samples, with checks
+
+The large cohort is the first 2.5 Mb of each of 9,000 genomes of 50 Mb, cut by a local change to `synth`,
+in 45 batches merged by four. Small genomes would not do, since each has one rearrangement of its own
+whatever its size. A repeat over whole genomes costs 20 times these figures. Censuses select a fifth
+of the samples. Each figure is the median of three runs, with the two builds side by side on a shared machine.
+
+| Work in `match` | Samples | 2ddbe88, no checks | With checks |
+| --- | --- | --- | --- |
+| Repeat census in promoters, ms | 9,000 | 2.6 (2.2 to 3.2) | 1.26 (1.17 to 1.30) |
+| Repeat census in genes, ms | 9,000 | 11.3 (8.8 to 12.7) | 6.7 (6.6 to 6.8) |
+| Repeat count with no filter, ms | 9,000 | 14.1 (13.3 to 15.2) | 14.7 (14.1 to 15.2) |
+| Single-copy census in genes, µs | 9,000 | 203 (174 to 220) | 204 (166 to 207) |
+| One repeat counted, ns a hit | 64 | 28 (22 to 30) | 28 (28 to 50) |
+| 20 repeats counted, ns a hit | 64 | 11.5 (10.2 to 12.2) | 10.1 (7.8 to 11.9) |
+| 20 repeats listed, ns a row | 64 | 116 (115 to 119) | 50 (34 to 64) |
+
+The censuses gained from [marks that decide more](marks.md). The listing gained from columns filled a hit
+at a time, and from each lane remembering its shift while a block's hits come in order of rank.
+
+Counting what one repeat does in the large cohort explained the rest:
+
+| | No filter | In genes |
+| --- | --- | --- |
+| Families with a hit | 482 | 255 |
+| Blocks opened | 1,336 | 816 |
+| Look-ups of a hit in a block | 26,845 | 7,730 |
+| of which find a carrier | 9,989 | 3,123 |
+| Stretches of 256 bytes checked | 36,000 | 26,000, before the marks were mended |
+
+So the cost is in scattered reads, and a check makes each fetch five cache lines where it needed one.
+A sample has only some 80 bins in that text. The other families come from variants that make or break
+an anchor, and have a few lanes each. Even a single-copy motif opens 12 families and 44 blocks.
+
+A bitmap of the cells that a block uses would save most empty look-ups, but by estimate reading it costs
+as many checks as it saves, so it was not built. What to try next, in order:
+
+1. Send a bin whose anchor is rare to the family that already has its text. That would remove most
+   families from a query, and their copies from the dictionaries and the suffix array.
+2. Let a seek say when an entry has already proved the whole motif. A count could then skip the dictionary.
+3. Give buckets and events a check in each cache line, as suffix runs have.
+
+## End to end at 64 samples
+
+Three nodes and the client shared four cores of a busy machine. Each query had 20 repeat motifs, and the
+two builds gave the same rows in three alternating runs.
+
+| CPU | 2ddbe88, no checks | With checks | Target |
+| --- | --- | --- | --- |
+| Counted, ns a hit | 28.7, 28.7, 29.3 | 30.6, 26.2, 28.8 | 5 |
+| Listed, ns a row | 455, 463, 473 | 331, 328, 338 | 100 |
+
+**Both targets are missed.** The nodes' profile has no single cause:
+
+| Share of the nodes' CPU | Counted | Listed |
+| --- | --- | --- |
+| seek | 19% | 3% |
+| `match` | 28% | 18% |
+| packing and unpacking rows | | 7% |
+| network threads | 11% | 25% |
+| TSV | | 11% |
+| writing to the client | | 8% |
+| JIT compiler | 21% | 9% |
+
+The client adds 42 ns a row. The seek alone takes 150 to 220 ns a candidate, which is all that 5 ns a hit allows.
+
+## Candidates and totals on their way
+
+A repeat in the whole stand-in has some 110,000 candidates, which all pass in and out of one gateway. At
+eight bytes each way, that is 1.8 MB, or 38 ms of the 47 MB/s links on which the 10 million hits missed
+their 100 ms. They now travel as varints of their differences (4c4da80), about three bytes by estimate.
+The gain on such a link was not measured.
+
+Every reply has a row for each selected sample. Finding a sample's group by its id instead of a hash
+took the sum of 32 replies from 15.6 to 4.3 ns a row.
+
+## Seek or scan, near the crossover
+
+Nodes' CPU for one random motif in 64 genomes, in ms; the mean of ten, in one run.
+
+| Letters, mismatches | Filter | Seek | Scan | Chosen before | Chosen now |
+| --- | --- | --- | --- | --- | --- |
+| 16, 2 | none | 14 | 130 | seek | seek |
+| 12, 2 | none | 66 | 112 | seek | seek |
+| 16, 3 | none | 137 | 123 | seek | seek |
+| 12, 1 | promoter | 11 | 26 | seek | seek |
+| 12, 2 | promoter | 78 | 37 | seek | scan |
+| 16, 3 | promoter | 139 | 21 | seek | scan |
+
+The estimate had not known that marks confine a scan. It now bounds a track's share of the text by its
+number of regions times its longest. That suits promoters, and takes genes for the whole text. It is too
+low for peaks, which differ between samples.
 
 ## Scanning
 

@@ -12,7 +12,7 @@ Testing one hit against one sample's regions takes its position, its bin's list 
 For each family and track there are two bits for every 32 dictionary offsets. *Touched*: in some sample
 a window here meets a region. *Shallow*: in some sample with the track it is not inside one. Untouched
 means no for every carrier, and the candidate is dropped before its text is read. Touched and not shallow
-means yes for every carrier. Both bits only ever turn on, so files of any age merge by OR, and replacing
+means yes for every carrier. Both bits only ever turn on, so replacing
 a track or removing a sample needs no care: stale bits cost time, never an answer.
 
 The filter is evaluated in three values for each dictionary hit, so `NOT`, `OR`, strands and mismatch
@@ -49,6 +49,40 @@ cells turn shallow as before.
 
 On 1,000 genomes of 50 Mb, a repeat inside genes in 20% of the samples keeps 304,000 hits and takes
 18 ms. The version without outliers was not run on that cohort; at 140 ns a test it would add some 40 ms.
+
+## Editions
+
+A build writes a family's marks whole, with all the earlier bits. Queries nevertheless read every file's
+copy and combined them. Each part now has an edition number in its file's directory, and only the latest is
+read or merged. The two kinds of bit lie apart, without trailing zeros, so a family that no region
+touches costs one header.
+
+## Repeats spoiled the marks
+
+At 9,000 samples, a repeat census in genes tested 18,000 carriers one by one to keep 120,800 hits, for a third of
+its time. The guess was genes broken by rearrangements, and the plan was marks for several classes of
+samples. A print of the cells said otherwise: the undecided ones stood alone, in the midst of a gene or
+far from any, and exactly on copies of the repeat.
+
+Two copies of a repeat often share a window. The tiler took such a match wherever it lay, so one sample used
+text from inside a gene at a place outside it, and the cell was undecided for all 9,000. The closer a
+copy is to the consensus, the likelier this is, and those are the copies that a repeat motif hits.
+
+The tiler now refuses a match of under 128 starts in a long piece far from the bin's diagonal.
+
+| Rule | Result |
+| --- | --- |
+| only just after the bin leaves the backbone, as at a substitution (a95ff67) | Such tests still took 35% of the census. Bins with long stretches of new text still strayed. |
+| **always** (8e61649) | They take 17%. |
+
+| Dictionary | Without the rule | With it |
+| --- | --- | --- |
+| 9,000 related genomes, the first 2.5 Mb, in genomes | 33 | 33 |
+| 400 fragmented of 5 Mb, in genomes | 8.25 | 8.28 |
+| six assemblies of *S. aureus*, Mb | 9.19 | 9.23 |
+| 90 human C4 haplotypes, Mb | 1.010 | 1.016 |
+
+Which cells remain undecided was not looked into.
 
 ## Limits
 

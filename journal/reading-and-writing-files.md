@@ -42,9 +42,23 @@ The aim was 30 ns a row. Coded text is escaped once for each distinct value, and
 at once in a word. A row of sample, chrom, start, end, strand and mismatches takes 46 to 74 ns (best of 25
 in each of five runs, at a load average near 90). The guess was that `arraycopy` of a few bytes was the
 cost, so a version packed each text with its separator into whole words. It took 40 to 61 ns in
-alternating runs, within the noise, and was dropped. Formatting column by column is untried.
+alternating runs, within the noise, and was dropped.
 
-One run of the other formats on the same rows: CSV 51 ns, Arrow 62, BED 263, JSON 318.
+A second round took rows of sample, motif, strand, chrom and start, one or two runs each on the same busy machine:
+
+| Way | ns a row |
+| --- | --- |
+| cell by cell, with `arraycopy` | 71 |
+| cell by cell, in whole words | 58 |
+| columns laid out at a fixed width, then closed up | 36 to 42 |
+| the same, gathering each cell's array first | 46 to 54 |
+| **the same, from one flat array for each table of texts** | 34 to 36 |
+
+Cell by cell, each write's address waits for a chain of reads. We suspect, but did not show, that this
+machine lets no later read pass such a write. Gathering arrays lost by the cost of storing references.
+A table now keeps its escaped texts, so sample names are escaped once for each version and not for each answer.
+
+One run of the other formats in the first round: CSV 51 ns, Arrow 62, BED 263, JSON 318.
 
 ## Arrow that fails half way
 

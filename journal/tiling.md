@@ -74,3 +74,5 @@ where a window with a substitution is often found in another copy. Two remedies 
 | never take text further along the backbone if the backbone resumes within 32 starts | 0.01279 |
 | move the diagonal only for spans over 384 starts, not 64 | 0.01268 |
 | both | 0.01277 |
+
+A rule like the first remedy was adopted later, for another reason: such matches [spoil the marks](marks.md#repeats-spoiled-the-marks).
