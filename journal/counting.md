@@ -98,6 +98,8 @@ two builds gave the same rows in three alternating runs.
 | Counted, ns a hit | 28.7, 28.7, 29.3 | 30.6, 26.2, 28.8 | 5 |
 | Listed, ns a row | 455, 463, 473 | 331, 328, 338 | 100 |
 
+One later run of `bench peers --only repeats`, with one sample checked against bowtie, gave 25.4 and 227.
+
 **Both targets are missed.** The nodes' profile has no single cause:
 
 | Share of the nodes' CPU | Counted | Listed |
