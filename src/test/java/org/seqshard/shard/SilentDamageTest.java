@@ -1,5 +1,6 @@
 package org.seqshard.shard;
 
+import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -64,7 +66,10 @@ class SilentDamageTest {
     String single = "motif = '" + motifs.singleCopy(random) + "' AND mismatches <= 2";
     String repeat = "motif = '" + motifs.repeat(random) + "' AND mismatches <= 3";
     String census = "SELECT sample, count(*) FROM matches WHERE %s GROUP BY sample";
+    String batch =
+        Stream.generate(() -> "'" + motifs.singleCopy(random) + "'").limit(40).collect(joining(", "));
     return List.of(
+        census.formatted("motif IN (" + batch + ") AND mismatches <= 2"),
         census.formatted(single),
         census.formatted(repeat),
         census.formatted("motif = 'GATC'"),
@@ -73,6 +78,9 @@ class SilentDamageTest {
         "SELECT sample, locus, strand, mismatches, sequence FROM matches WHERE " + single,
         "SELECT sample, locus, sequence FROM matches WHERE motif = 'CTNAG'",
         "SELECT locus, nearest(locus, 'peak') FROM matches WHERE motif = 'GGATC'",
+        "SELECT locus, nearest_name(locus, 'gene'), distance(locus, 'promoter', 'same') FROM regions",
+        "SELECT sample, locus FROM regions WHERE name IN ('gene0', 'peak1')",
+        "SELECT sample, track, covered_bases(locus) FROM regions GROUP BY sample, track",
         "SELECT * FROM regions",
         "SELECT sample, track, count(*) FROM regions GROUP BY sample, track",
         "SELECT name FROM regions WHERE chrom = 'chr1' AND chrom_start BETWEEN 1000 AND 3000",
