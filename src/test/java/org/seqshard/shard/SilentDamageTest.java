@@ -67,7 +67,9 @@ class SilentDamageTest {
     String repeat = "motif = '" + motifs.repeat(random) + "' AND mismatches <= 3";
     String census = "SELECT sample, count(*) FROM matches WHERE %s GROUP BY sample";
     String batch =
-        Stream.generate(() -> "'" + motifs.singleCopy(random) + "'").limit(40).collect(joining(", "));
+        Stream.generate(() -> "'" + motifs.singleCopy(random) + "'")
+            .limit(40)
+            .collect(joining(", "));
     return List.of(
         census.formatted("motif IN (" + batch + ") AND mismatches <= 2"),
         census.formatted(single),

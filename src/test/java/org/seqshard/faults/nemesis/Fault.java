@@ -17,6 +17,7 @@ public enum Fault {
   FLIP_BITS(Reach.ONE),
   DAMAGE_CATALOG(Reach.ONE),
   DRAIN_AND_WIPE(Reach.ONE),
+  DRAIN_AND_PAUSE(Reach.ONE),
   FLOOD(Reach.ONE),
   KILL_DURING_BACKUP(Reach.ONE),
   KILL_TWO(Reach.TWO),
@@ -122,6 +123,7 @@ public enum Fault {
         Damage.inflict(victim, "catalog", 2, scene.random());
       }
       case DRAIN_AND_WIPE -> Plots.drainAndWipe(scene);
+      case DRAIN_AND_PAUSE -> Plots.drainAndPause(scene);
       case KILL_THEN_WIPE_ANOTHER -> Plots.killThenWipeAnother(scene);
       case ROLL_BACK_BESIDE_STALE -> Plots.rollBackBesideStale(scene);
       case STORM -> Plots.storm(scene);

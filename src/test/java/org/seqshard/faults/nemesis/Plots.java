@@ -28,6 +28,35 @@ final class Plots {
   private Plots() {}
 
   static void drainAndWipe(Scene scene) {
+    whileDrained(
+        scene,
+        () -> {
+          scene.victim().kill();
+          scene.victim().wipe();
+          scene.cluster().startAll();
+        });
+  }
+
+  /** The cluster removes the node meanwhile, which then wakes as a stranger. */
+  static void drainAndPause(Scene scene) {
+    Machine victim = scene.victim();
+    Inspector inspector = scene.inspector();
+    whileDrained(
+        scene,
+        () -> {
+          victim.signal("STOP");
+          inspector.await(
+              "the removal of a drained node",
+              () ->
+                  inspector.status(scene.others().getFirst().addresses().url()).nodes().stream()
+                      .filter(node -> node.name().equals(victim.addresses().name()))
+                      .map(node -> "Still listed: " + node)
+                      .toList());
+          victim.signal("CONT");
+        });
+  }
+
+  private static void whileDrained(Scene scene, Runnable leaveAndReturn) {
     Machine victim = scene.victim();
     String name = victim.addresses().name();
     Inspector inspector = scene.inspector();
@@ -40,9 +69,7 @@ final class Plots {
               .map(node -> "Not empty: " + node)
               .toList();
         });
-    victim.kill();
-    victim.wipe();
-    scene.cluster().startAll();
+    leaveAndReturn.run();
     inspector.awaitWhole("a drained node's return");
     inspector.await(
         "the end of a drain",
