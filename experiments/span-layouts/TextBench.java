@@ -35,6 +35,7 @@ import org.seqshard.index.suffix.SuffixRange;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.suffix.SuffixSorter;
 import org.seqshard.match.MatchScan;
+import org.seqshard.plan.TrackHolders;
 import org.seqshard.store.FileFormat;
 import org.seqshard.store.FileStore;
 import org.seqshard.synth.Cohort;
@@ -49,7 +50,6 @@ import org.seqshard.wire.Measure;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.Scan;
-import org.seqshard.wire.TrackChoice;
 
 /**
  * Loads a synthetic cohort into one bin range and times the text index alone, in CPU time of one
@@ -237,7 +237,7 @@ public final class TextBench {
     var input = cohort.sample(sample);
     FileRef file;
     try (var raw = input.fasta().open()) {
-      file = GenomeStager.stage(raw, "fasta", RADIUS, scratch).file();
+      file = GenomeStager.stage(GenomeStager.Form.TEXT, raw, "fasta", RADIUS, scratch).file();
     }
     var genome = new StagedGenome(scratch.open(file));
     var directory = Directory.read(genome.directory());
@@ -372,10 +372,8 @@ public final class TextBench {
           .getTrackTestBuilder()
           .setTrack(track)
           .setFit(Fit.getDefaultInstance());
-      scan.addTracks(
-          TrackChoice.newBuilder()
-              .setTrack(track)
-              .putHolders(0, ByteString.copyFrom(all.toByteArray())));
+      var choice = scan.addTracksBuilder().setTrack(track);
+      all.stream().forEach(sample -> TrackHolders.add(choice, sample, 0));
     }
     List<Field> fields =
         count

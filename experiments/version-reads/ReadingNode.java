@@ -139,12 +139,16 @@ class ReadingNode {
     }
   }
 
-  /** Asks until a majority is at this node's own index. Those behind it fetch from this node. */
+  /** Asks until a majority is at this node's own index. Those behind it are told so. */
   static long majority() {
     while (true) {
       CatalogState state = catalog.current();
       var request =
-          GlanceRequest.newBuilder().setCaller(catalog.self()).setIndex(state.index()).build();
+          GlanceRequest.newBuilder()
+              .setCaller(catalog.self().getNode())
+              .setIndex(state.index())
+              .setEpoch(state.epoch())
+              .build();
       BlockingQueue<Long> indexes = new LinkedBlockingQueue<>();
       for (String voter : state.voters()) {
         var stub = CatalogPeerGrpc.newStub(peers.channel(voter)).withDeadlineAfter(CALL_TIMEOUT);
