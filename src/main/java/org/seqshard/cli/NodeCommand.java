@@ -1,14 +1,11 @@
 package org.seqshard.cli;
 
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,7 +20,6 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.server.Addresses;
 import org.seqshard.server.Node;
 import org.seqshard.server.NodeSetup;
-import org.seqshard.store.DiskWatch;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
@@ -32,8 +28,6 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node of a cluster of real machines.")
 final class NodeCommand implements Callable<Integer> {
-  private static final int HUNG_DISK_SECONDS = 30;
-
   @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's folder.")
   private Path dir = Path.of("");
 
@@ -103,34 +97,12 @@ final class NodeCommand implements Callable<Integer> {
     NodeSetup setup = setup();
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
-    var disk = DiskWatch.of(dir.resolve("probe"), HUNG_DISK_SECONDS);
-    Thread.ofPlatform().daemon().name("disk-watch").start(() -> haltIfHung(disk));
+    HungDisk.watch(dir);
     node.join();
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());
     Thread.currentThread().join();
     return ExitCode.OK;
-  }
-
-  /**
-   * With a hung disk a node still answers pings, and would hold up every load and some queries for
-   * ever. The cluster does without a dead one.
-   */
-  private void haltIfHung(DiskWatch disk) {
-    while (disk.tick()) {
-      sleepUninterruptibly(Duration.ofSeconds(1));
-    }
-    // The log may be on the same disk.
-    Thread.ofPlatform()
-        .start(
-            () ->
-                LoggerFactory.getLogger(Node.class)
-                    .error(
-                        "The disk of {} has not answered for {} s, so this node ends. Start it again once the disk works.",
-                        dir,
-                        HUNG_DISK_SECONDS));
-    sleepUninterruptibly(Duration.ofSeconds(1));
-    Runtime.getRuntime().halt(ExitCode.FAILED);
   }
 
   /** gRPC and Helidon log through the JDK. */
