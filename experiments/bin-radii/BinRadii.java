@@ -50,7 +50,7 @@ public class BinRadii {
     long bases = 0;
     for (InputFile genome : genomes) {
       try (InputStream in = genome.open()) {
-        var staged = GenomeStager.stage(in, genome.name(), radius, store);
+        var staged = GenomeStager.stage(GenomeStager.Form.TEXT, in, genome.name(), radius, store);
         bases += staged.bases();
         var bins =
             new BinRecords(new StagedGenome(store.open(staged.file())).slice(0, Candidate.KEYS));

@@ -63,7 +63,8 @@ final class RegionRates {
 
   private static Sample read(SampleInput input, FileStore store) {
     try (var fasta = input.fasta().open()) {
-      var genome = GenomeStager.stage(fasta, input.name(), BIN_RADIUS, store).file();
+      var genome =
+          GenomeStager.stage(GenomeStager.Form.TEXT, fasta, input.name(), BIN_RADIUS, store).file();
       var directory = Directory.read(new StagedGenome(store.open(genome)).directory());
       List<List<Region>> tracks = new ArrayList<>();
       for (String track : Cohort.TRACKS) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Json;
 
@@ -34,14 +33,6 @@ public record Call(String method, String target, BodyPublisher body) {
     }
     String separator = target.contains("?") ? "&" : "?";
     return new Call(method, target + separator + name + "=" + escape(value.toString()), body);
-  }
-
-  public Call with(Map<String, String> parameters) {
-    Call call = this;
-    for (var parameter : parameters.entrySet()) {
-      call = call.with(parameter.getKey(), parameter.getValue());
-    }
-    return call;
   }
 
   private static String escape(String text) {

@@ -48,10 +48,14 @@ public final class FitWindow {
 
   /** The fit of (b, a). */
   public static Fit mirrored(Fit fit) {
-    return switch (fit.getRelation()) {
-      case INSIDE -> fit.toBuilder().setRelation(Fit.Relation.CONTAINS).build();
-      case CONTAINS -> fit.toBuilder().setRelation(Fit.Relation.INSIDE).build();
-      default -> fit;
+    return fit.toBuilder().setRelation(mirrored(fit.getRelation())).build();
+  }
+
+  public static Fit.Relation mirrored(Fit.Relation relation) {
+    return switch (relation) {
+      case INSIDE -> Fit.Relation.CONTAINS;
+      case CONTAINS -> Fit.Relation.INSIDE;
+      default -> relation;
     };
   }
 

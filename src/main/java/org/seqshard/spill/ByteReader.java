@@ -40,11 +40,6 @@ public final class ByteReader {
     return (int) number();
   }
 
-  public long signed() {
-    long zigzag = number();
-    return zigzag >>> 1 ^ -(zigzag & 1);
-  }
-
   public byte @Nullable [] blob() {
     int length = smallNumber() - 1;
     return length < 0 ? null : raw(length).toArray(JAVA_BYTE);

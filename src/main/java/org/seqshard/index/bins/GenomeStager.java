@@ -48,11 +48,6 @@ public final class GenomeStager {
     void read(InputStream raw, String fileName, Consumer<PackedPiece> pieces) throws IOException;
   }
 
-  public static Staged stage(InputStream fasta, String fileName, int radius, FileStore store)
-      throws IOException {
-    return stage(Form.TEXT, fasta, fileName, radius, store);
-  }
-
   public static Staged stage(
       Form form, InputStream raw, String fileName, int radius, FileStore store) throws IOException {
     try (var pieces = new GenomePieces(fileName, MOST_RADII * radius, store.folder());

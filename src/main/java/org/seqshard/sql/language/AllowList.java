@@ -21,6 +21,7 @@ import org.seqshard.common.Suggestion;
 
 /** Refuses all that Calcite parses but the manual does not offer. */
 final class AllowList extends SqlBasicVisitor<@Nullable Void> {
+  /** Besides the comparisons. */
   private static final Set<SqlKind> KINDS =
       EnumSet.of(
           SqlKind.SELECT,
@@ -42,17 +43,6 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
           SqlKind.AND,
           SqlKind.OR,
           SqlKind.NOT,
-          SqlKind.EQUALS,
-          SqlKind.NOT_EQUALS,
-          SqlKind.LESS_THAN,
-          SqlKind.LESS_THAN_OR_EQUAL,
-          SqlKind.GREATER_THAN,
-          SqlKind.GREATER_THAN_OR_EQUAL,
-          SqlKind.IS_DISTINCT_FROM,
-          SqlKind.IS_NOT_DISTINCT_FROM,
-          SqlKind.BETWEEN,
-          SqlKind.IN,
-          SqlKind.NOT_IN,
           SqlKind.EXISTS,
           SqlKind.SOME,
           SqlKind.ALL,
@@ -81,6 +71,7 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
           SqlKind.FOLLOWING,
           SqlKind.ROLLUP,
           SqlKind.SCALAR_QUERY);
+
   private static final Set<JoinType> JOINS =
       EnumSet.of(
           JoinType.INNER,
@@ -135,7 +126,7 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
             "There is no function \"%s\".%s"
                 .formatted(name, Suggestion.didYouMean(name, Operators.FUNCTION_NAMES)));
       }
-    } else if (!KINDS.contains(call.getKind()) && !name.equals("||")) {
+    } else if (!call.isA(KINDS) && !call.isA(Validator.COMPARISONS) && !name.equals("||")) {
       throw refuse(call, name.toUpperCase(Locale.ROOT));
     }
   }

@@ -19,7 +19,7 @@ import org.seqshard.table.ColumnType;
 
 /** Adds the type checks that Calcite leaves to run time, where they would depend on the data. */
 final class Validator extends SqlValidatorImpl {
-  private static final Set<SqlKind> COMPARISONS =
+  static final Set<SqlKind> COMPARISONS =
       EnumSet.of(
           SqlKind.EQUALS,
           SqlKind.NOT_EQUALS,

@@ -77,7 +77,7 @@ record PushLocusJoin(Slots slots) implements Rewrite {
         && view.column(call.b()) instanceof ScanColumn.Locus b
         && a.right() != b.right()) {
       FitSpec fit = new ConditionReader(view, slots).fit(call);
-      return fit != null && a.right() ? fit.flipped() : fit;
+      return fit != null && a.right() ? fit.mirrored() : fit;
     }
     return null;
   }

@@ -100,7 +100,7 @@ record SplitLocusJoin(Slots slots) implements Rewrite {
       return null;
     }
     FitSpec fit = Objects.requireNonNull(both.spec().join()).fit();
-    Condition test = new Condition.TrackTest(tracks.values(), scannedRight ? fit.flipped() : fit);
+    Condition test = new Condition.TrackTest(tracks.values(), scannedRight ? fit.mirrored() : fit);
     Side side =
         own.spec().left().where(semiOrAnti == JoinRelType.SEMI ? test : new Condition.Not(test));
     var scan = new ScanRel(join.getCluster(), own.spec().withSide(false, side));

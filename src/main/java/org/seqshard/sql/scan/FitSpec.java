@@ -1,5 +1,6 @@
 package org.seqshard.sql.scan;
 
+import org.seqshard.rows.FitWindow;
 import org.seqshard.wire.Fit;
 
 /** A {@link Fit} whose distance may differ from query to query. */
@@ -10,14 +11,8 @@ public record FitSpec(Fit.Relation relation, Operand distance, Fit.Strands stran
   }
 
   /** The same test with its two loci exchanged. */
-  public FitSpec flipped() {
-    Fit.Relation flipped =
-        switch (relation) {
-          case INSIDE -> Fit.Relation.CONTAINS;
-          case CONTAINS -> Fit.Relation.INSIDE;
-          default -> relation;
-        };
-    return new FitSpec(flipped, distance, strands);
+  public FitSpec mirrored() {
+    return new FitSpec(FitWindow.mirrored(relation), distance, strands);
   }
 
   Fit bind(Bindings bindings) {

@@ -261,7 +261,11 @@ class GenomeStagerTest {
 
   private GenomeStager.Staged stage(String fasta, int radius) throws IOException {
     return GenomeStager.stage(
-        new ByteArrayInputStream(fasta.getBytes(UTF_8)), "test.fa", radius, store);
+        GenomeStager.Form.TEXT,
+        new ByteArrayInputStream(fasta.getBytes(UTF_8)),
+        "test.fa",
+        radius,
+        store);
   }
 
   private StagedGenome open(GenomeStager.Staged staged) {
