@@ -17,7 +17,7 @@ A model that had written none of the code read the catalog, the load and upkeep 
 | An integer `sum` wrapped past 2^63, and a computed `-0.0` could group apart from 0. | read | Overflow is an error, and computed columns have one zero. The shards' sums are unchanged. |
 | `stddev` with `OVER` still subtracted two sums of doubles. | shown: 0 for 1 at positions near 2 billion | Refused |
 | `lead(score, 1, 0)` failed on a NULL score, since Calcite types it as never NULL. | shown | Refused. Retyping it in the validator did not survive conversion. |
-| `ROLLUP` of no rows gives no total row. | shown | Left, and stated in the manual |
+| `ROLLUP` of no rows gives no total row. | shown | An outer join from one row adds it |
 
 The cluster is tested against the reference, but both run on Calcite's operators, so no such test can see a fault of Calcite's. The SQL findings came from 736 queries run on one node and on SQLite 3.40 over the same 38 regions. Joins, subqueries of one column, set operations and the other aggregates all agreed. The faults were nearly all in windows, which no analyst's query in the tests had used. One smaller difference remains: `left(text, -1)` is empty.
 
@@ -69,3 +69,26 @@ The sheet and region readers were run on 175 variants of six small files, saved 
 ## The code
 
 A search for repeated runs of lines found only constructors and option lists. The real repeats were short and spelled differently: syncing, replacing and deleting files (nine places), binary searches (four), polling many nodes (two), mapping on virtual threads (two), waiting loops (two), summing groups (two) and a second JSON mapper. Each is now written once. The search in a block of regions keeps its own loop, as it is on the path of every hit. No file was split: none that was read has two jobs, and the longest has about 250 lines.
+
+## The changes after `2ddbe88`
+
+Another model that had written none of them read the changes to the catalog, the gateway, replicas, upkeep, loads, the server, the SQL layer and the indexes. It read the indexes' bit arithmetic only in passing, and did not read `bench.peers` or the tests. Each finding has a test that failed before its fix.
+
+| finding | what was done |
+| --- | --- |
+| Nothing ever sent the catalog's command that removes a node. A purge waits for every listed node, so after one had gone for good, no purge could succeed. | The leader removes a node that is drained, empty and down for 20 s. A lost node stays until an operator drains it, since its disk may come back with a removed sample on it. |
+| The root of a spread claimed its files. So the node that took a restore kept the whole backup until the commit, beside a comment that said it need not. | The root claims only what it is to hold |
+| A piece of a packed upload may take 17 MiB, for the longest header. That has room for 8 million empty contigs, which protobuf would all build before any was checked. | Its fields are counted before it is parsed. The running out of heap was inferred, not run. |
+
+The first came from a search for protobuf fields that are read but never written. Tests had sent the command themselves, so it looked used.
+
+These doubts came to nothing:
+
+| doubt | why not |
+| --- | --- |
+| An interrupt does not end a system thread's read or write on a plain socket, and a connection may now have such a thread. | Helidon's sockets come from a `SocketChannel` even with `useNio(false)`, and an interrupt closes that. Helidon interrupts the thread that called `handle`. |
+| Ratis's longer sleep time might delay every commit. | It sleeps only after a failed append. |
+| A sighting might pass to and fro between two relays, and keep a dead node up. | Its age travels with it, and loses only the time in transit. |
+| A pushed-down `distance` might go wrong below 0, at the largest integer or on NULL, and `ROLLUP` in a subquery or under `HAVING`. | Ten such queries agreed with the reference on four nodes. |
+
+`formats.Row` and `Region` have the same eight fields and stay apart: a row may have its start after its end, and is refused only once its contig's length can be named.

@@ -1,0 +1,63 @@
+# Journal
+
+One entry for each design decision: the problem, the options tried and their numbers. Figures are those of the time; [the manual](../README.md#documentation) describes today's product.
+
+## The index
+
+| entry | about |
+| --- | --- |
+| [why-this-index](why-this-index.md) | one sparse suffix array over the distinct text |
+| [partitioning](partitioning.md) | suffix ranges against a local FM-index |
+| [why-these-bins](why-these-bins.md) | how genomes are cut |
+| [tiling](tiling.md) | how a bin finds its text in a dictionary |
+| [span-layout](span-layout.md) | how spans are stored |
+| [suffix-entries-and-seeds](suffix-entries-and-seeds.md) | entries, seeds and the stride |
+| [motif-batches](motif-batches.md) | batches of motifs, and checks in the seek |
+| [marks](marks.md) | region tests without positions |
+| [counting](counting.md) | from candidates to counts and rows |
+| [checks-on-read](checks-on-read.md) | noticing damage to a mapped file |
+
+## Regions
+
+| entry | about |
+| --- | --- |
+| [interval-index](interval-index.md) | the index and its joins |
+| [halo](halo.md) | regions beyond a bin's reach |
+| [labels](labels.md) | finding the ranges of a name or a window |
+| [analyst-features](analyst-features.md) | each feature timed and checked |
+
+## Queries
+
+| entry | about |
+| --- | --- |
+| [planner](planner.md) | what is pushed to the shards |
+| [plan-reuse](plan-reuse.md) | plans by shape |
+| [scatter](scatter.md) | asking the shards, and hedging |
+| [admission](admission.md) | which queries run, wait or are refused |
+| [reading-and-writing-files](reading-and-writing-files.md) | parsers and output formats |
+
+## The cluster
+
+| entry | about |
+| --- | --- |
+| [catalog](catalog.md) | why Raft, and what it holds |
+| [version-reads](version-reads.md) | how a query learns the version |
+| [voter-readmission](voter-readmission.md) | voters whose disks forget |
+| [load-protocol](load-protocol.md) | a batch as one version or none |
+| [placement](placement.md) | where replicas go |
+| [merges-and-clean-up](merges-and-clean-up.md) | merges, splits and deletion |
+| [purge](purge.md) | taking a sample off every disk |
+| [silent-nodes](silent-nodes.md) | paused nodes and hung disks |
+| [start-up](start-up.md) | nodes, commands and the launcher |
+
+## Measuring and checking
+
+| entry | about |
+| --- | --- |
+| [baseline](baseline.md) | the comparison with the first census |
+| [scale](scale.md) | the bottlenecks on the way to 9,000 genomes |
+| [synthetic-cohort](synthetic-cohort.md) | the stand-in genomes |
+| [load-generator](load-generator.md) | how traffic is sent and timed |
+| [fault-findings](fault-findings.md) | what the fault harness found |
+| [separate-machines](separate-machines.md) | faults on separate machines |
+| [second-reading](second-reading.md) | what readers of the code found |
