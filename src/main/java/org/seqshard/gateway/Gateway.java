@@ -30,6 +30,7 @@ public final class Gateway {
   private final int maxFanOut;
   private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
   private final HedgeBudget hedges = new HedgeBudget();
+  private final UsualDelay usualDelay = new UsualDelay();
   private volatile @Nullable Layout lastLayout;
 
   public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
@@ -128,6 +129,6 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                node, peers, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
+                node, peers, usualDelay, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
   }
 }

@@ -16,11 +16,14 @@ import org.seqshard.wire.ShardGrpc;
  * tells a node that is working hard from one that is paused or cut off. Thread-safe.
  */
 final class NodeLink {
-  /** A ping unanswered for this long makes a node suspect. */
-  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(60);
+  /** A ping unanswered for this many times the patience makes a node suspect. */
+  private static final int SILENCE = 3;
 
   /** After this much silence the connection is given up, since TCP may be backing off. */
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(2);
+
+  /** Cold nodes that all connect at once need seconds, and starting again only adds to that. */
+  private static final long GIVE_UP_NEW_NANOS = SECONDS.toNanos(10);
 
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
 
@@ -29,6 +32,7 @@ final class NodeLink {
 
   private final String name;
   private final Peers peers;
+  private final UsualDelay usual;
   private final BooleanSupplier upInCatalog;
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
@@ -36,13 +40,15 @@ final class NodeLink {
   private volatile long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
   private volatile boolean pinging;
   private volatile boolean unreachable;
+  private volatile boolean everHeard;
   private volatile long lastDelayNanos;
   private volatile long delayedNanos = System.nanoTime();
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
-  NodeLink(String name, Peers peers, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
+  NodeLink(String name, Peers peers, UsualDelay usual, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
     this.name = name;
     this.peers = peers;
+    this.usual = usual;
     this.upInCatalog = upInCatalog;
     this.ownShard = ownShard;
   }
@@ -88,9 +94,17 @@ final class NodeLink {
   void delayed(long nanos, long now) {
     lastDelayNanos = (3 * delayNanos(now) + Math.max(0, nanos)) / 4;
     delayedNanos = now;
+    if (!isOwn()) {
+      usual.add(nanos);
+    }
+  }
+
+  long patienceNanos() {
+    return usual.patienceNanos();
   }
 
   void heard() {
+    everHeard = true;
     pinging = false;
     unreachable = false;
   }
@@ -102,18 +116,22 @@ final class NodeLink {
 
   /** Whether the node seems gone. Asking keeps pings going, so a node that returns is noticed. */
   boolean suspect(long now) {
-    if (pinging && now - pingedNanos > GIVE_UP_NANOS) {
+    if (hopeless(now)) {
       giveUp(now);
     }
     if (unreachable) {
       ping(now);
       return true;
     }
-    return pinging && now - pingedNanos > SILENCE_NANOS;
+    return pinging && now - pingedNanos > SILENCE * patienceNanos();
+  }
+
+  private boolean hopeless(long now) {
+    return pinging && now - pingedNanos > (everHeard ? GIVE_UP_NANOS : GIVE_UP_NEW_NANOS);
   }
 
   private synchronized void giveUp(long now) {
-    if (pinging && now - pingedNanos > GIVE_UP_NANOS) {
+    if (hopeless(now)) {
       failed();
       Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
       peers.reconnect(name);

@@ -174,12 +174,15 @@ final class Scatter implements AutoCloseable {
 
   private void watch(long now) {
     for (Call call : calls) {
-      boolean slow = call.overNanos(Math.min(SLOW_NANOS, lagNanos), now);
-      if (slow && !call.needs().stream().allMatch(Need::done)) {
+      if (call.needs().stream().allMatch(Need::done)) {
+        continue;
+      }
+      boolean quiet = call.overNanos(call.node().patienceNanos(), now);
+      if (quiet) {
         call.node().ping(now);
-        if (!call.overdue() && (call.node().suspect(now) || worthHedging(call, now))) {
-          call.markOverdue();
-        }
+      }
+      if (!call.overdue() && ((quiet && call.node().suspect(now)) || worthHedging(call, now))) {
+        call.markOverdue();
       }
     }
     boolean lost = false;

@@ -56,7 +56,7 @@ class ReplicaChoiceTest {
 
   private List<NodeLink> links(int count, boolean up) {
     return IntStream.range(0, count)
-        .mapToObj(i -> new NodeLink("never called " + i, peers, () -> up, null))
+        .mapToObj(i -> new NodeLink("never called " + i, peers, new UsualDelay(), () -> up, null))
         .toList();
   }
 

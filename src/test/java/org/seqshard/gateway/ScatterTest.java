@@ -146,7 +146,7 @@ class ScatterTest {
   private NodeLink start(Manner manner) {
     var shard = new FakeShard(manner, security);
     shards.add(shard);
-    return new NodeLink(shard.name(), peers, () -> true, null);
+    return new NodeLink(shard.name(), peers, new UsualDelay(), () -> true, null);
   }
 
   private Map<Integer, List<Integer>> partsByRange(
