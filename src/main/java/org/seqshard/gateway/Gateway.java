@@ -129,6 +129,10 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                node, peers, usualDelay, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
+                node,
+                peers,
+                usualDelay,
+                () -> catalog.isUp(node),
+                node.equals(self) ? ownShard::read : null));
   }
 }

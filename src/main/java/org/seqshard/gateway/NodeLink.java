@@ -45,7 +45,12 @@ final class NodeLink {
   private volatile long delayedNanos = System.nanoTime();
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
-  NodeLink(String name, Peers peers, UsualDelay usual, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
+  NodeLink(
+      String name,
+      Peers peers,
+      UsualDelay usual,
+      BooleanSupplier upInCatalog,
+      Pipe.@Nullable Opener ownShard) {
     this.name = name;
     this.peers = peers;
     this.usual = usual;
