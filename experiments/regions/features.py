@@ -12,7 +12,16 @@ import subprocess
 import sys
 import time
 
-from loaded import child_seconds, cluster_seconds, cohort, query, rows, samples, seqshard, time_query
+from loaded import (
+    child_seconds,
+    cluster_seconds,
+    cohort,
+    query,
+    rows,
+    samples,
+    seqshard,
+    time_query,
+)
 
 ROWS, MOTIFS = int(sys.argv[4]), int(sys.argv[5])
 FIRST, LAST = samples[0], samples[-1]
