@@ -7,7 +7,7 @@ Its first run was on a crowded machine, at a load average of 100. It loaded 200 
 into 3.9 GB, and answered 20,000 censuses at 1,000 a second with 0 of 33,525 checked counts wrong: p50 57 ms,
 p99 3.6 s. The runs below show that this tail was the machine's.
 
-## Against `c94d580`
+## Against `8865a17`
 
 An idle virtual machine with 32 AMD EPYC cores ran the two commits in turn, each time on a new cluster:
 
@@ -15,10 +15,61 @@ An idle virtual machine with 32 AMD EPYC cores ran the two commits in turn, each
 ./seqshard up --nodes 8
 ./seqshard synth --load --samples 200 --size 50M
 ./seqshard bench --size 50M --rate 1000 --warm-up 25 --seconds 15 --check 4
+./seqshard bench --size 50M --rate 100 --warm-up 1 --seconds 3 --check 1
 ```
 
-CPU is user and system time from `/proc`. For the traffic it counts the nodes and the client over the first
-14.5 measured seconds. These are all the runs, in order. None had a failed census or a wrong count.
+CPU is user and system time. For the traffic it counts the nodes and the client over the first 14.5 measured
+seconds. `8865a17` had its ahead-of-time cache, as a release does; `first-census` has none. These are all the
+runs, in order. None had a failed census, and the traffic's checks found no wrong count.
+
+| commit | load, s | its CPU s, nodes + client | p50, ms | p99, ms | max, ms | answers a CPU s | p50 at 100 a second, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `first-census` | 28.1 | 567 + 98 | 3.58 | 15.7 | 43 | 165 | 4.27 |
+| `8865a17` | 19.9 | 335 + 107 | 2.28 | 12.0 | 67 | 294 | 3.05 |
+| `first-census` | 21.9 | 458 + 50 | 3.29 | 13.5 | 39 | 184 | 4.15 |
+| `8865a17` | 23.0 | 374 + 119 | 2.45 | 11.8 | 61 | 302 | 3.48 |
+| `first-census` | 24.9 | 504 + 60 | 3.36 | 15.9 | 32 | 173 | 4.04 |
+| `8865a17` | 20.6 | 347 + 88 | 2.04 | 11.4 | 63 | 334 | 3.17 |
+
+By the medians, a CPU second gives 1.7 times the answers, p50 fell by a third and p99 by a quarter, and a first
+load takes 22% less CPU. None of those ranges overlap, and the newer code also checks every byte that it reads.
+The load's wall times do overlap.
+
+Three things got worse. The slowest census rose from 39 to 63 ms, and we did not find why. The client, which now
+packs its uploads, takes 107 CPU s for 60. And the eight nodes' folders held 4,270 MiB after each run, against
+3,975, though one copy of the index is half the size (0.70 GB for 1.38). We did not break that down into replicas
+and files that await clean-up.
+
+## The headline figures, before and after
+
+The first column is what [performance](../docs/performance.md) gave before: three runs of the tail at `b8ef755`
+and `49be2c3`, and one of `bench peers` at `c892e65`. They ran on the same kind of machine, but not in turn with
+the second column, and `bench peers` has [changed its method](motif-batches.md#the-method-changed-too) since.
+
+| | before | `8865a17` |
+| --- | --- | --- |
+| p99 between faults, ms | 99.5, 85.8, 87.0 | 42.3, 29.8, 28.4 |
+| worst p99 after a fault, ms | 86, 83, 95 | 31, 44, 29 |
+| a batch during that traffic, s | 9 to 40 | 16 to 63 |
+| one census, ms | 1.88 | 0.82, 0.95 |
+| motifs, µs each | 100 | 51.6, 58.6 |
+| repeats counted, ns a hit | 24.4 | 25.8, 25.4 |
+| repeats listed, ns a row | 548 | 285, 268 |
+| join, million intervals a CPU second | 11.7 | 17.3, 20.5 |
+| loading, Mb a CPU second | 44.2 | 81.9, 79.2 |
+| mixed traffic, answers a CPU second | 328 | 487, 453 |
+| bytes a base, 1,064 related | 0.0348 | 0.0382 |
+
+Counting gained nothing, and the index grew by a tenth. The tail is not a like-for-like gain: loads now give way
+to queries, so a run finished 3 to 5 batches beside the traffic where it used to finish 7 to 10.
+
+Three runs of `bench peers` were planned. Our time limit ended the first in its last step, the size of unrelated
+genomes, and left no room for the third.
+
+## Against `c94d580`
+
+The same machine type and the first three commands, at an earlier commit. None of the runs had a failed census or
+a wrong count.
 
 | commit | load, s | its CPU s, nodes + client | one copy, GB | p50, ms | p99, ms | max, ms | answers a CPU s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -34,7 +85,7 @@ medians are 189 answers a CPU second before and 169 after, and p50 rose from 3.1
 these and of p99 overlap, so three runs show neither a gain nor a loss. The work between the two commits was
 tuned on a crowded machine, and its gains there for queries do not show on an idle one.
 
-## Where a census's CPU goes
+## Where a census's CPU went
 
 Each of eight nodes takes all 32 cores for its own, so the guess was that idle threads spin, and that fewer
 would cost much less. It was wrong. At `b8ef755`, one run each on the same data, these are the CPU seconds of
@@ -47,7 +98,7 @@ all nodes for 10,000 censuses, from about 30 to 40 s into the traffic:
 | that, and 4 carrier threads for 16, restarted | 60.4 | 13.5 | 20.0 | 16.9 | 12.5 | 12.5 |
 
 The differences are within the spread of the first table, so the options stay. The compiler still takes a
-fifth, as each of eight JVMs compiles the same code. Network threads take a third. Three nodes that have run
-for minutes give about twice as many answers a CPU second on five times the samples
-([performance](../docs/performance.md)), which suggests that calls and compiling cost more than the search.
-The next thing to try is fewer calls for a census.
+fifth, as each of eight JVMs compiles the same code. Network threads take a third. Three nodes that had run
+for minutes gave about twice as many answers a CPU second on five times the samples, which suggested that
+calls and compiling cost more than the search. [Admission](admission.md) and [start-up](start-up.md) follow
+that up.
