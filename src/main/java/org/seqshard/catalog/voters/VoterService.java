@@ -2,6 +2,8 @@ package org.seqshard.catalog.voters;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Callable;
@@ -27,25 +29,28 @@ public final class VoterService extends CatalogVoterGrpc.CatalogVoterImplBase {
 
   /**
    * Ratis's asynchronous submit blocks until it has the server's lock and room in the log's queue.
+   * In a leader that closes as it leaves the group that can be for ever, so each seat has its own.
    */
-  private final Executor submissions;
+  private final LoadingCache<Seat, Executor> submissions;
 
   /** Only voters make the calls that hold one of the threads, so few are ever needed. */
   public VoterService(Voter voter, Executor threads) {
     this.voter = voter;
     this.threads = threads;
-    this.submissions = MoreExecutors.newSequentialExecutor(threads);
+    this.submissions =
+        Caffeine.newBuilder().weakKeys().build(_ -> MoreExecutors.newSequentialExecutor(threads));
   }
 
   @Override
   public void submit(Command command, StreamObserver<Receipt> reply) {
     voter
         .seat()
-        .filter(Seat::leads)
+        .filter(seat -> seat.leads() && seat.members().contains(seat.self()))
         .ifPresentOrElse(
             seat ->
                 Calls.answerWhen(
-                    reply, completedFuture(command).thenComposeAsync(seat::submit, submissions)),
+                    reply,
+                    completedFuture(command).thenComposeAsync(seat::submit, submissions.get(seat))),
             () -> reply.onError(RpcErrors.toStatus(voter.refusal("does not lead the catalog"))));
   }
 

@@ -241,6 +241,33 @@ class VoterFaultsTest {
     }
   }
 
+  @Test
+  void leaderThatWasDrainedAmidCommandsCanLeadAgain() {
+    try (var nodes = new Nodes(root, 2)) {
+      int first = nodes.leader();
+      int second = 1 - first;
+      var catalog = nodes.at(second);
+      drain(nodes, first, true);
+      await(
+          () -> {
+            var _ = catalog.submit(Command.newBuilder().setRaiseFence(1));
+            return catalog.isLeader();
+          });
+
+      drain(nodes, first, false);
+      await(() -> catalog.current().voters().size() == 2);
+      drain(nodes, second, true);
+      await(nodes.at(first)::isLeader);
+
+      assertAllRead(nodes.commit(first), nodes, first, second);
+    }
+  }
+
+  private static void drain(Nodes nodes, int node, boolean draining) {
+    var drain = DrainNode.newBuilder().setNode(nodes.name(node)).setDraining(draining);
+    nodes.at(node).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+  }
+
   /** The first five vote, the next two relay, and the rest hear the voters through those. */
   @Test
   void nodesThatLoseBothRelaysStillReadAndAreNotTakenForDown() {
