@@ -15,7 +15,32 @@ Each fix has a regression test. Two more gaps were found by reading: damage that
 
 No run on one machine gave a wrong answer or a version that went back. Before the last check, 20 runs on 3 to 7 nodes had injected 412 faults, compared 429,801 answers and acknowledged 3,209 changes. The machine was shared and overloaded, so most ran with the quick compiler only, and with loads at normal priority.
 
-The last check was of commit 5857fe2, with new seeds (9001 to 9006) in six runs of 360 s on 3 to 5 isolated nodes, two of them with a node's usual JVM options. All promises were kept through 140 faults, each of the 28 kinds at least three times, with 126,388 answers compared and 1,025 changes acknowledged.
+The first independent check was of commit 5857fe2, with new seeds (9001 to 9006) in six runs of 360 s on 3 to 5 isolated nodes, two of them with a node's usual JVM options. All promises were kept through 140 faults, each of the 28 kinds at least three times, with 126,388 answers compared and 1,025 changes acknowledged.
+
+## The second check
+
+It followed the block checksums, groups and relays, and was made apart from their authors, with new seeds on 3, 5 and 14 nodes. The final figures are in [the manual](../docs/testing.md#results). Before those runs, 13 others injected 138 faults and compared 398,223 answers. None gave a wrong answer or a version that went back.
+
+| finding | how it showed | fix |
+| --- | --- | --- |
+| **After a leader had been drained, no change could commit once it led again.** Ratis closes a leader that leaves the group while holding the server's lock, and waits for a command that waits for that lock. That blocked the node's one queue of submissions for good. | `RECOVERY`, seed 73006: four minutes without a commit, two faults after `DRAIN_AND_PAUSE`. Thread dumps showed the deadlock in both of two further leaders drained. `DRAIN_AND_WIPE` had always killed the evidence. | A leaving leader takes no commands, and each seat has its own queue. A command already on its way can still leak the old seat's threads. |
+| **A burst of epochs stopped every query.** A node kept each voter's word on 16 epochs, those to come included. With a delay of 4 s, over four new tokens or pins a second pushed out the epoch being shown. | By reading, then by a test that fails at the 16th. | Only past epochs are dropped. 120 tokens in 12 s on 15 nodes then held no query for a second. |
+| **Changes built on the version shown, up to 4 s behind the one committed.** Changes side by side used up their tries, and a load that ended just after a retag was built again. | Five refusals in a row in a node's log. | A change builds on the committed version, and a built load only repeats its commit. |
+
+Each has a test that fails without its fix. These are open:
+
+- **Two sound nodes of 14 gave `NO_QUORUM` for 9 s,** to 77 queries, from 7 s after one relay was killed, wiped and started again (seed 75001, `LOSE_UNTIL_REPAIRED`). The others were not delayed, and the logs say nothing. Other runs killed or wiped a relay without this. An untested guess: a node fetches changes only from its relays and asks a spare only for lack of news, so one stuck fetch leaves it with forecasts but without the state.
+- **A starved node blames its replicas.** One query got `RANGES_UNAVAILABLE` with no fault in force (seed 73002), on a cold node whose queries took 5 to 10 s while those replicas answered their own clients within 3 s. That run shared its cores with others. The likely cause is that `Need` counts silence by the clock, also while its own thread does not run.
+- **A flood of TLS handshakes is outside admission.** The check first required a flooded node to answer like any other. On 14 nodes, 1,044 connections then timed out and two queries failed. That rule asked for more than the manual, so the earlier one stands, and the manual states the limit.
+- **A purge, drain, pin or change of users can still arrive late.** None of the four promises depends on them.
+
+Also tried, with no finding:
+
+- a build whose loads and counts pass through other nodes beyond 2 peers, with squads of 9: 15 faults on 14 nodes;
+- growth from 11 to 15 nodes under load, with one node paused;
+- 1,879 answers to random queries on names, windows, nearest regions, distances, PAMs and batches of motifs, against the reference, over tracks with empty, repeated and contig-long regions;
+- 6,000 trials of silent damage a kind of file, with those kinds of request added;
+- pauses of up to 60 s and a disk that stalls for 22 s twice, neither of which ended a node. One write that takes over 30 s would.
 
 ## How the harness is made
 
@@ -35,4 +60,4 @@ The last check was of commit 5857fe2, with new seeds (9001 to 9006) in six runs 
 
 ## Planted bugs
 
-All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power.
+All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run.
