@@ -2,10 +2,10 @@
 
 ## What could be had
 
-The plan was 25, 100, 400 and 1,000 machines. For the first hour in which the system could run, no
-machines could be started at all; then a request for 100 gave 70, one of which was lent to the fault
-runs. So there is one large size, 69, and no curve from 25 to 1,000. The current figures are in
-[scaling](../docs/scaling.md); this page has what they taught.
+At first a request for 100 machines gave 70, one of which was lent to the fault runs, so the first
+design was measured on 69. The second ran on 25, 100, 400 and 960; the limit of 1,000 machines had to
+hold the clients too. The current figures are in [scaling](../docs/scaling.md); this page has what they
+taught, in order.
 
 ## 100 nodes on one machine
 
@@ -22,9 +22,12 @@ queries, except that 100 cold JVMs do not fit on this machine.
 
 The sockets do show something. One load made every pair of nodes connect, both ways, because each
 range's builder pulls from every node that took an upload. That is all-to-all up to the size of the
-batch. The relays that keep the suffix shuffle from it do not cover uploads. It is not fixed.
+batch. The relays that keep the suffix shuffle from it do not cover uploads. Above 128 peers they
+now do ([load protocol](load-protocol.md)).
 
 ## 69 machines
+
+At `9ac787d` the peak was 600 censuses a second, and 1,000 beside a load collapsed: 81% timed out.
 
 1. **Cold JVMs.** At 600 censuses a second on 1,000 samples, the median was 3 to 4 s for the first
    30 s, in which 46 queries failed, and mostly 30 to 50 ms after a minute. C2 had used 29 of one node's first 102 CPU s. Each node must
@@ -49,11 +52,67 @@ batch. The relays that keep the suffix shuffle from it do not cover uploads. It 
 7. **One command is not one sender.** A restarted node loses its uploads. `load` sends them again, but
    `synth --commit` has only receipts and cannot; that share had to be staged anew.
 
+## 100 machines, after those were mended
+
+The suffix array now lives in [few groups of many replicas](placement.md), leases go through relays,
+nodes start from a trained cache, and senders are long-lived and on other machines. The first run, at
+`d402b45` with 2,400 samples and a load going, held 1,000 a second with a p99 of 81 ms. At 6,200
+samples it was 126 ms, and the cluster saturated near 1,900 a second. Each step below is one run.
+
+1. **Every call carried 11 kB.** At saturation a node handled 18,000 TCP segments a second for 20
+   censuses, which calls alone could not explain. The sockets' counters showed 130 kB of requests for
+   each census. A scan names which generation of a track each sample has, and did so by one bitmap for
+   each batch, so its size grew with batches times samples. No test had 30 batches and thousands of
+   samples. As runs of sample ids it is a few hundred bytes; a census then sent 23 kB, and the cluster
+   saturated at 2,450 with 8,200 samples. Other changes landed between the two runs.
+2. **Pings.** A census still sent about 13 messages where 5 were expected. Calls on busy machines
+   outlast 20 ms, so most drew a ping, and some a second call. On 25 machines a link's limit of one ping
+   in 100 ms hid this, as links are few. Patience is now six times the gateway's mean delay, from 20 to
+   120 ms. The peak went from 2,200 to 3,400 on 100 machines, and from 1,200 to 1,300 on 25. The p99 at
+   1,000 a second did not move (112 and 114 ms). It costs up to 480 ms to notice a silent node in a
+   saturated cluster, where it took 80.
+3. **A batch took 15 to 27 s while the median builder worked for 3.** A chart of each node's busiest
+   thread, second by second, showed why. A range's builder was also its merger, so each build waited for
+   the slowest merge; all replicas repeated a suffix merge in the same four seconds; and one sender in
+   five got no turn for 400 s. With mergers apart from builders, staggered merges and turns in order, a
+   batch takes 13 s.
+4. **Cold connections.** The first traffic after a restart of all nodes failed 93 of 12,000 censuses.
+   We suspected that giving up a silent connection after 2 s restarted handshakes that were merely slow.
+   With 10 s for a node never yet heard, the same step failed none. But after 300 nodes joined, 2%
+   failed, and two gateways went on failing for most of a minute. That is not explained.
+
+Three guesses were wrong or unproved.
+
+- gRPC's window tuning was thought to add a ping to each message. Eight nodes on one machine sent 10.0
+  segments a census with it and 9.6 without, with other changes included, so it was left on.
+- False candidates were thought to explain the 13 messages. The planner's own model gives 0.12 a census
+  on this array, and pricing one at a whole call saves 0.08 for twice the reads. More likely, a locus is
+  in several families, because a rare variant moves an anchor ([counting](counting.md)); a census with
+  hits takes 17 ms, and one without 10. The calls were not counted by kind.
+- Hedging a call that lags behind the rest of its scatter should shorten a repeat's wait for 32 nodes.
+  It landed with other changes, so its own effect is not known.
+
+## 400 and 960 machines
+
+Adding 300 nodes took under a minute for the catalog, and at most four for the copies. The rate for
+each machine fell from 34 to 28 a second, though a census makes no more calls. We did not profile
+that. Each gateway has its own regular peers, so a node may have more connections, each used more rarely.
+
+@JBIG@
+
+## Files larger than memory
+
+A process took all but 500 MB of each node's memory. Throughput fell to about 20 answers a second. The
+disks' read-ahead was 2.5 to 8 MB, which a page fault in a mapped file reads whole. With 8 kB the
+cluster reached 340 a second, though from a cold start whose first half-minute failed altogether,
+probably because a file is read whole at first use. Advising the kernel that a mapping is read at random, with a
+second mapping for merges, would make that the default. It is not built.
+
 ## What to try next, in order
 
-- **Keep the suffix array on few nodes.** It is 3.9 GB here. Eight groups of replicas would hold it, so
-  a seek would call at most eight nodes whatever the cluster's size. More copies of those groups, not
-  more ranges, would then add rate.
-- Carry pings on the streams that exist, and set the 20 ms from the measured wait.
-- Give builds a guaranteed share of a core, rather than what is left.
-- Train the JVM's ahead-of-time cache on real traffic, so that a node starts with its profiles.
+- **Fold the bins of rare anchors into their main family**, so that a single-copy census calls one bin
+  node. That should cut calls, bytes and the work of repeats together.
+- Fewer groups of bins where memory allows: 25 machines, with a cover of nine, give half as much again
+  for each core as 100 with a cover of 32.
+- Connect to regular peers before a node reports that it is ready.
+- Hold queries back a little for a waiting build, so that loads have a guaranteed share.

@@ -28,6 +28,17 @@ node answers on its network thread. Silence for 60 ms moves the call and marks t
 queries. A node that answers pings is hedged only past four times the call's estimate, and for one
 call in twenty. The three constants were chosen so that two rounds fit in 500 ms; they were not tuned.
 
+On a hundred busy machines they were wrong: see [scale](scale.md). The 20 and 60 ms are now the least
+values, pings travel on the stream, and a call that lags far behind its fellows is hedged too.
+
+## Which replica
+
+With up to 250 replicas of a range, a random choice would connect every pair of nodes. Three orders were
+weighed on paper. Taking replicas by position is even, but changes every gateway's peers when one
+replica drops out. A hash ring is stable, but very uneven. A hash of gateway and node is stable and
+fairly even, and was built: a gateway takes the one of its first three sound replicas that has been
+quickest lately. At saturation, 100 nodes each used 42 to 55% of a core.
+
 ## Seek or scan
 
 The size of a seed's ranges says nothing of repeats, which are a few keys with very many entries. So
@@ -45,7 +56,7 @@ that. The network thread was 36%, mostly making, naming and closing HTTP/2 strea
 
 Now one long-lived stream carries all of a gateway's calls to a node, and its own node is called with
 no socket. That meant writing back-pressure again (four batches a call), and a large reply can delay a
-small one behind it; pings keep calls of their own for that reason.
+small one behind it; pings at first kept calls of their own for that reason.
 
 The other surprise was the compiler. Eight fresh nodes had used 137 CPU s each after a load and a minute of
 traffic. C2 compiled the whole query path once for each of five Helidon methods that wrap it, 2.3 to
@@ -81,3 +92,4 @@ blocks at each read would cost a second cache miss for each probe of a seek; tha
 Instead a shard compares each file's modification time after reading and before it replies, which was
 3% of a node's CPU in the profile above. That catches every write through the file system. A bit that
 flips beneath it is caught only by the next scrub, unless the file system has checksums.
+That gap has since been closed by [checks on read](checks-on-read.md).

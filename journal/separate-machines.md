@@ -47,3 +47,10 @@ The same seeds and the same schedule at commit a87e07e: all four clusters kept e
 answers were compared and none was wrong. They made 247 changes and 30 purges on the way.
 
 Hangs of this kind depend on timing, so the clean run does not prove the fix; the test does that.
+
+## After groups, relays and checks on read
+
+At `ccd491c`, clusters of 15, 5 and 5 machines ran side by side (seed 8211); the first is large enough
+for relays. A new schedule gave 86 faults, counted as above: 60 partitions of up to 8 s, 20 power losses
+and 6 pauses. All three kept every rule. 186,874 answers were compared and none was wrong, through 280
+changes and 22 purges. The 15 made only 28 of those changes, since a commit there waits out a longer lease.

@@ -1,26 +1,33 @@
 # Draws docs/scaling.png. Run it in this folder: gnuplot plot.gnuplot
-set terminal pngcairo size 1100,400 font "sans,10"
+# Where several generators shared a run, rates.tsv has the median of their figures.
+set terminal pngcairo size 1400,400 font "sans,10"
 set output "../../docs/scaling.png"
-set multiplot layout 1,2
+set multiplot layout 1,3
 set grid
-set key top left
 set logscale y
 
 set title "Time for each batch of 200 genomes"
 set xlabel "batch"
 set ylabel "seconds"
-set yrange [8:700]
-set label 1 "600 censuses/s" at 8,115
-set label 2 "1,000 censuses/s" at 37,300 right
-plot "batches.tsv" skip 1 using 1:2 with linespoints pointtype 7 pointsize 0.6 title "69 one-core machines", \
-  "" skip 1 using 1:3 with linespoints pointtype 5 pointsize 0.6 title "4 nodes on one busy machine"
+set yrange [8:150]
+plot "batches.tsv" skip 1 using 1:2 with linespoints pointtype 7 pointsize 0.6 title "25 machines", \
+  "" skip 1 using 1:3 with linespoints pointtype 5 pointsize 0.6 title "100 machines"
 
-unset label
-set title "Wait for a census: 9,000 genomes on 69 one-core machines"
+set key top left
+set logscale x
+set title "p99 of a census"
 set xlabel "censuses a second"
 set ylabel "ms"
-set xrange [250:950]
-set yrange [20:10000]
-plot "rates.tsv" skip 1 using 1:3 with linespoints pointtype 7 title "p99", \
-  "" skip 1 using 1:2 with linespoints pointtype 5 title "p50"
+set xrange [150:40000]
+set yrange [50:20000]
+plot for [machines in "25 100 400 960"] "rates.tsv" skip 1 using ($1 == machines + 0 ? $2 : NaN):4 \
+  with linespoints pointtype 7 title machines . " machines"
+
+set title "Peak rate with p99 under 1 s"
+set xlabel "one-core machines"
+set ylabel "censuses a second"
+set xrange [20:1200]
+set yrange [800:80000]
+plot "peaks.tsv" skip 1 using 1:2 with linespoints pointtype 7 title "measured", \
+  1300 * x / 25 dashtype 2 title "linear from 25"
 unset multiplot
