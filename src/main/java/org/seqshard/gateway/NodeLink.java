@@ -80,6 +80,11 @@ final class NodeLink {
     return relayPipe;
   }
 
+  /** Whether the first call is under way, to a node that has neither answered nor failed. */
+  boolean connecting() {
+    return shardPipe != null && !everHeard && !unreachable && upInCatalog();
+  }
+
   boolean upInCatalog() {
     return upInCatalog.getAsBoolean();
   }

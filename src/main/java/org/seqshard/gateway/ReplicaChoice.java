@@ -44,11 +44,19 @@ final class ReplicaChoice {
     long least = Long.MAX_VALUE;
     int sound = 0;
     for (NodeLink node : need.route().replicas()) {
+      if (sound == REGULAR_PEERS) {
+        break;
+      }
+      boolean suspect = node.suspect(now);
+      // A handshake can outlast the patience. Were that a reason to call yet another replica, a
+      // busy gateway would shake hands with hundreds, and hear from none.
+      boolean connecting = node.connecting();
       if (!need.mayTry(node, now)) {
+        sound += connecting ? 1 : 0;
         continue;
       }
       long doubt =
-          (node.suspect(now) ? SUSPECT : 0)
+          (suspect ? SUSPECT : 0)
               + FAILED_BEFORE * need.failures(node)
               + (node.upInCatalog() ? 0 : DOWN);
       List<Need> assigned = byNode.get(node);
@@ -63,9 +71,7 @@ final class ReplicaChoice {
         least = penalty;
         best = node;
       }
-      if (doubt == 0 && ++sound == REGULAR_PEERS) {
-        break;
-      }
+      sound += doubt == 0 || connecting ? 1 : 0;
     }
     return best;
   }

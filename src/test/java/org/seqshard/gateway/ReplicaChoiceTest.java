@@ -18,7 +18,8 @@ class ReplicaChoiceTest {
   private static final long LIGHT_NANOS = 10_000;
   private static final long HEAVY_NANOS = MILLISECONDS.toNanos(50);
 
-  private final Peers peers = new Peers(new Security("s".repeat(32), false));
+  private final Security security = new Security("s".repeat(32), false);
+  private final Peers peers = new Peers(security);
   private final List<NodeLink> replicas = links(250, true);
   private final long now = System.nanoTime();
 
@@ -52,6 +53,24 @@ class ReplicaChoiceTest {
     mostlyDown.add(replicas.getLast());
 
     assertEquals(Set.of(replicas.getLast()), chosen(mostlyDown, HEAVY_NANOS, now));
+  }
+
+  @Test
+  void slowHandshakesDoNotDrawFurtherOnes() {
+    try (var silent = new FakeShard(FakeShard.Manner.PAUSED, security)) {
+      List<NodeLink> all = new ArrayList<>();
+      for (int i = 0; i < 3; i++) {
+        var link = new NodeLink(silent.name(), peers, new UsualDelay(), () -> true, null);
+        link.ping(System.nanoTime());
+        all.add(link);
+      }
+      all.addAll(replicas);
+      long soon = System.nanoTime() + MILLISECONDS.toNanos(500);
+
+      assertEquals(Set.of(all.getFirst()), chosen(all, LIGHT_NANOS, soon));
+      assertEquals(
+          Set.of(replicas.getFirst()), chosen(all, LIGHT_NANOS, soon + MINUTES.toNanos(1)));
+    }
   }
 
   private List<NodeLink> links(int count, boolean up) {
