@@ -79,7 +79,7 @@ samples it was 126 ms, and the cluster saturated near 1,900 a second. Each step 
 4. **Cold connections.** The first traffic after a restart of all nodes failed 93 of 12,000 censuses.
    We suspected that giving up a silent connection after 2 s restarted handshakes that were merely slow.
    With 10 s for a node never yet heard, the same step failed none. But after 300 nodes joined, 2%
-   failed, and two gateways went on failing for most of a minute. That is not explained.
+   failed, and two gateways went on failing for most of a minute. The cause showed only on 960.
 
 Three guesses were wrong or unproved.
 
@@ -87,7 +87,7 @@ Three guesses were wrong or unproved.
   segments a census with it and 9.6 without, with other changes included, so it was left on.
 - False candidates were thought to explain the 13 messages. The planner's own model gives 0.12 a census
   on this array, and pricing one at a whole call saves 0.08 for twice the reads. More likely, a locus is
-  in several families, because a rare variant moves an anchor ([counting](counting.md)); a census with
+  in several families, because a rare variant moves an anchor ([counting](counting.md) found 12); a census with
   hits takes 17 ms, and one without 10. The calls were not counted by kind.
 - Hedging a call that lags behind the rest of its scatter should shorten a repeat's wait for 32 nodes.
   It landed with other changes, so its own effect is not known.
@@ -98,7 +98,21 @@ Adding 300 nodes took under a minute for the catalog, and at most four for the c
 each machine fell from 34 to 28 a second, though a census makes no more calls. We did not profile
 that. Each gateway has its own regular peers, so a node may have more connections, each used more rarely.
 
-@JBIG@
+The 560 further nodes had joined and filled within two minutes. Thirteen generators then reached 24,000
+a second with a p99 near 420 ms, and 3.4 million answers held no wrong count among those checked. But
+0.2 to 1.8% failed at every rate, and 7% as a load began just after the highest rate.
+
+The failures first looked random, about three for each of 30 to 40 gateways. But a failure takes 5 s,
+so three in 17 s is a connection on which every query fails; the generator's other connections took up
+the traffic and hid it. One such gateway had 958 outgoing connections and had opened 9,138. A gateway
+taken for comparison had 214 and 2,298, itself far more than the hundred that were meant.
+
+The rule "pass over a suspect replica" is safe with three replicas. With 240, a handshake that outlasts
+the patience makes its node suspect, which starts a handshake with the next, and so on, all on the one
+network thread that must also read the answers. Since `13de73d`, a replica that is still being connected
+to keeps its place among a gateway's three. A unit test covers that. It has not run on a large cluster,
+and it does not slow the reconnection of links that were given up, which may be the larger share of
+those 9,138.
 
 ## Files larger than memory
 
@@ -110,9 +124,10 @@ second mapping for merges, would make that the default. It is not built.
 
 ## What to try next, in order
 
+- **Run 400 or more again.** If gateways still stick, limit the handshakes under way on a node, take them
+  off the network thread, and connect to regular peers before a node reports that it is ready.
 - **Fold the bins of rare anchors into their main family**, so that a single-copy census calls one bin
   node. That should cut calls, bytes and the work of repeats together.
 - Fewer groups of bins where memory allows: 25 machines, with a cover of nine, give half as much again
   for each core as 100 with a cover of 32.
-- Connect to regular peers before a node reports that it is ready.
 - Hold queries back a little for a waiting build, so that loads have a guaranteed share.
