@@ -42,14 +42,15 @@ final class Call {
     this.pipe = relayed ? node.relayPipe() : node.shardPipe();
   }
 
-  void start(ShardRequest work) {
+  void start(Errand errand) {
+    ShardRequest work = errand.work();
     var request = work.toBuilder();
     for (Need need : needs) {
       need.sentIn(this);
       request.addRanges(need.rest());
     }
     workNanos = work.getRangeNanos() * needs.size();
-    timed = !relayed && workNanos < LIGHT_NANOS && !Errand.streams(work);
+    timed = !relayed && workNanos < LIGHT_NANOS && !errand.streams();
     number = pipe.start(this, request.build());
   }
 
@@ -87,6 +88,10 @@ final class Call {
   /** Whether the node was asked to gather the ranges from their replicas, not to read them. */
   boolean relayed() {
     return relayed;
+  }
+
+  long startNanos() {
+    return startNanos;
   }
 
   boolean overNanos(long age, long now) {

@@ -18,10 +18,6 @@ record Errand(ShardRequest work, List<Need> needs) {
 
   /** Whether ranges answer in parts, at the pace of the client. */
   boolean streams() {
-    return streams(work);
-  }
-
-  static boolean streams(ShardRequest work) {
     return work.hasScan() && !work.getScan().getCombine();
   }
 }

@@ -24,13 +24,12 @@ public final class Gateway {
   private static final int MAX_FAN_OUT = 64;
 
   private final Catalog catalog;
-  private final Peers peers;
+  private final NodeLink.Shared shared;
   private final String self;
   private final ShardService ownShard;
   private final int maxFanOut;
   private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
   private final HedgeBudget hedges = new HedgeBudget();
-  private final UsualDelay usualDelay = new UsualDelay();
   private volatile @Nullable Layout lastLayout;
 
   public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
@@ -41,7 +40,7 @@ public final class Gateway {
     this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;
-    this.peers = peers;
+    this.shared = new NodeLink.Shared(peers);
     this.maxFanOut = maxFanOut;
   }
 
@@ -129,10 +128,6 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                node,
-                peers,
-                usualDelay,
-                () -> catalog.isUp(node),
-                node.equals(self) ? ownShard::read : null));
+                node, shared, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
   }
 }

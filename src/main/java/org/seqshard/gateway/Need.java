@@ -24,6 +24,12 @@ final class Need {
 
   private static final long SILENT_NANOS = SECONDS.toNanos(5);
 
+  /** While some replicas are yet to be tried, as handshakes are limited. */
+  private static final long UNTRIED_NANOS = SECONDS.toNanos(20);
+
+  /** A longer gap between two looks is this node's own delay. */
+  private static final long LONGEST_LOOK_NANOS = MILLISECONDS.toNanos(50);
+
   /** The refusal is what the replica last said, if it has the files but did not do the work. */
   private record Failures(int count, long lastNanos, @Nullable SeqshardException refusal) {}
 
@@ -35,7 +41,10 @@ final class Need {
   private int partsTaken;
   private boolean done;
   private boolean stuck;
-  private long stuckNanos;
+  private long lookedNanos;
+  private long waitedNanos;
+  private long silentNanos;
+  private long refusedNanos;
 
   Need(Route route, RangeRead read) {
     this.route = route;
@@ -66,7 +75,7 @@ final class Need {
 
   /** Whether no replica is answering at the moment. */
   boolean stuck() {
-    return stuck && !done;
+    return stuck && !done && (silentNanos > 0 || waitedNanos > SILENT_NANOS);
   }
 
   /** What is still to be read. */
@@ -129,20 +138,29 @@ final class Need {
   /** Whether it is time to give up. To be asked regularly, as it also starts the wait. */
   boolean lost(long now) {
     boolean allFailed = true;
+    boolean allTried = true;
     for (NodeLink replica : route.replicas()) {
       Call call = callTo(replica);
       boolean working = call != null && call.overNanos(RETRY_GAP_NANOS, now);
-      if (!replica.suspect(now) && (failures(replica) == 0 || working)) {
-        stuck = false;
-        return false;
+      boolean failed = failures(replica) > 0 && !working;
+      if (!replica.suspect(now) && !failed) {
+        if (replica.connected()) {
+          stuck = false;
+          return false;
+        }
+        allTried = false;
       }
-      allFailed &= failures(replica) > 0 && !working;
+      allFailed &= failed;
     }
-    if (!stuck) {
-      stuck = true;
-      stuckNanos = now;
-    }
-    return now - stuckNanos > (allFailed ? REFUSED_NANOS : SILENT_NANOS);
+    long step = Math.min(now - lookedNanos, LONGEST_LOOK_NANOS);
+    waitedNanos = stuck ? waitedNanos + step : 0;
+    silentNanos = stuck && allTried ? silentNanos + step : 0;
+    refusedNanos = stuck && allFailed ? refusedNanos + step : 0;
+    lookedNanos = now;
+    stuck = true;
+    return refusedNanos > REFUSED_NANOS
+        || silentNanos > SILENT_NANOS
+        || waitedNanos > UNTRIED_NANOS;
   }
 
   private @Nullable Call callTo(NodeLink replica) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.net.Deafness;
 import org.seqshard.net.Peers;
 import org.seqshard.wire.RelayGrpc;
 import org.seqshard.wire.ShardGrpc;
@@ -30,30 +31,34 @@ final class NodeLink {
   /** A node that was slow and is then avoided gets another try after a few of these. */
   private static final double FORGET_NANOS = SECONDS.toNanos(2);
 
+  /** What all links of one gateway share. */
+  record Shared(Peers peers, UsualDelay usual, Handshakes handshakes) {
+    Shared(Peers peers) {
+      this(peers, new UsualDelay(), new Handshakes());
+    }
+  }
+
   private final String name;
   private final Peers peers;
   private final UsualDelay usual;
+  private final Handshakes handshakes;
   private final BooleanSupplier upInCatalog;
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
   private @Nullable Pipe relayPipe;
-  private volatile long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
+  private volatile long pingedNanos = listened(System.nanoTime()) - PING_GAP_NANOS;
   private volatile boolean pinging;
   private volatile boolean unreachable;
-  private volatile boolean everHeard;
   private volatile long lastDelayNanos;
   private volatile long delayedNanos = System.nanoTime();
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
   NodeLink(
-      String name,
-      Peers peers,
-      UsualDelay usual,
-      BooleanSupplier upInCatalog,
-      Pipe.@Nullable Opener ownShard) {
+      String name, Shared shared, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
     this.name = name;
-    this.peers = peers;
-    this.usual = usual;
+    this.peers = shared.peers;
+    this.usual = shared.usual;
+    this.handshakes = shared.handshakes;
     this.upInCatalog = upInCatalog;
     this.ownShard = ownShard;
   }
@@ -69,6 +74,8 @@ final class NodeLink {
           new Pipe(
               this, ownShard != null ? ownShard : ShardGrpc.newStub(peers.channel(name))::read);
       shardPipe = pipe;
+      // The first call may be a long one, and only an answer shows that the handshake is over.
+      pipe.ping();
     }
     return pipe;
   }
@@ -80,9 +87,34 @@ final class NodeLink {
     return relayPipe;
   }
 
-  /** Whether the first call is under way, to a node that has neither answered nor failed. */
-  boolean connecting() {
-    return shardPipe != null && !everHeard && !unreachable && upInCatalog();
+  /** Whether a call would need no handshake, nor wait for one. */
+  boolean connected() {
+    Pipe pipe = shardPipe;
+    return isOwn() || (pipe != null && pipe.heard() && !pipe.broken());
+  }
+
+  /** Whether it has a connection, made or under way, or may begin one that a query waits for. */
+  boolean callable(long now) {
+    return isOwn() || hasPipe() || handshakes.hasRoom(true, listened(now));
+  }
+
+  synchronized Pipe connect(long now) {
+    if (!hasPipe()) {
+      handshakes.began(this, listened(now));
+    }
+    return shardPipe();
+  }
+
+  /** Connects ahead of need, if few handshakes are under way. */
+  void connectSoon(long now) {
+    if (!hasPipe() && upInCatalog() && handshakes.hasRoom(false, listened(now))) {
+      ping(now);
+    }
+  }
+
+  private boolean hasPipe() {
+    Pipe pipe = shardPipe;
+    return pipe != null && !pipe.broken();
   }
 
   boolean upInCatalog() {
@@ -113,15 +145,18 @@ final class NodeLink {
     return usual.patienceNanos();
   }
 
-  void heard() {
-    everHeard = true;
+  void heard(boolean first) {
     pinging = false;
     unreachable = false;
+    if (first) {
+      handshakes.ended(this);
+    }
   }
 
   void failed() {
     unreachable = true;
     pinging = false;
+    handshakes.ended(this);
   }
 
   /** Whether the node seems gone. Asking keeps pings going, so a node that returns is noticed. */
@@ -130,14 +165,26 @@ final class NodeLink {
       giveUp(now);
     }
     if (unreachable) {
-      ping(now);
+      if (hasPipe()) {
+        ping(now);
+      } else {
+        connectSoon(now);
+      }
       return true;
     }
-    return pinging && now - pingedNanos > SILENCE * patienceNanos();
+    return silentFor(SILENCE * patienceNanos(), now);
   }
 
   private boolean hopeless(long now) {
-    return pinging && now - pingedNanos > (everHeard ? GIVE_UP_NANOS : GIVE_UP_NEW_NANOS);
+    return silentFor(connected() ? GIVE_UP_NANOS : GIVE_UP_NEW_NANOS, now);
+  }
+
+  private boolean silentFor(long nanos, long now) {
+    return pinging && listened(now) - pingedNanos > nanos;
+  }
+
+  private static long listened(long now) {
+    return now - Deafness.nanos();
   }
 
   private synchronized void giveUp(long now) {
@@ -150,10 +197,10 @@ final class NodeLink {
 
   /** Asks for a sign of life, unless one was asked for a moment ago. */
   void ping(long now) {
-    if (!pinging && now - pingedNanos >= PING_GAP_NANOS) {
-      pingedNanos = now;
+    if (!pinging && listened(now) - pingedNanos >= PING_GAP_NANOS) {
+      pingedNanos = listened(now);
       pinging = true;
-      Pipe pipe = shardPipe();
+      Pipe pipe = connect(now);
       pipe.ping();
       if (pipe.broken()) {
         failed();

@@ -24,6 +24,7 @@ final class Pipe {
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final StreamObserver<ShardAsk> out;
   private volatile boolean broken;
+  private volatile boolean heard;
   private long lastCall;
 
   Pipe(NodeLink node, Opener opener) {
@@ -33,6 +34,11 @@ final class Pipe {
 
   boolean broken() {
     return broken;
+  }
+
+  /** Whether any answer has come. */
+  boolean heard() {
+    return heard;
   }
 
   int openCalls() {
@@ -93,7 +99,9 @@ final class Pipe {
   private final class Answers implements StreamObserver<ShardAnswer> {
     @Override
     public void onNext(ShardAnswer answer) {
-      node.heard();
+      boolean first = !heard;
+      heard = true;
+      node.heard(first);
       Call call = answer.getEnd() ? calls.remove(answer.getCall()) : calls.get(answer.getCall());
       if (call != null) {
         call.answered(answer);
@@ -107,8 +115,11 @@ final class Pipe {
 
     @Override
     public void onCompleted() {
-      broken = true;
-      node.failed();
+      // The end of an abandoned stream says nothing of the one that has replaced it.
+      if (!broken) {
+        broken = true;
+        node.failed();
+      }
       endAll();
     }
   }

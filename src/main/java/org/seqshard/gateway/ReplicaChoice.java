@@ -19,6 +19,9 @@ final class ReplicaChoice {
   /** For each call that a node has open, and for each place down the gateway's order. */
   private static final long STEP_NANOS = 2_000_000;
 
+  /** A handshake is worth it only if the connected replicas are this far behind. */
+  private static final long HANDSHAKE_NANOS = 200_000_000;
+
   // Each of these outweighs all those below it together, and any wait.
   private static final long SUSPECT = 1L << 60;
   private static final long FAILED_BEFORE = 1L << 48;
@@ -32,6 +35,10 @@ final class ReplicaChoice {
     for (Need need : needs) {
       NodeLink node = best(need, byNode, rangeNanos, now);
       if (node != null) {
+        if (!node.connected()) {
+          // Connecting now, not at the call, lets the next choice see the handshake.
+          var _ = node.connect(now);
+        }
         byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(need);
       }
     }
@@ -43,16 +50,16 @@ final class ReplicaChoice {
     NodeLink best = null;
     long least = Long.MAX_VALUE;
     int sound = 0;
+    int place = 0;
     for (NodeLink node : need.route().replicas()) {
       if (sound == REGULAR_PEERS) {
         break;
       }
       boolean suspect = node.suspect(now);
-      // A handshake can outlast the patience. Were that a reason to call yet another replica, a
-      // busy gateway would shake hands with hundreds, and hear from none.
-      boolean connecting = node.connecting();
-      if (!need.mayTry(node, now)) {
-        sound += connecting ? 1 : 0;
+      if (place++ < REGULAR_PEERS) {
+        node.connectSoon(now);
+      }
+      if (!need.mayTry(node, now) || !node.callable(now)) {
         continue;
       }
       long doubt =
@@ -62,6 +69,7 @@ final class ReplicaChoice {
       List<Need> assigned = byNode.get(node);
       long waitNanos =
           node.delayNanos(now)
+              + (node.connected() ? 0 : HANDSHAKE_NANOS)
               + STEP_NANOS * (sound + node.openCalls())
               + (assigned != null
                   ? assigned.size() * rangeNanos
@@ -71,7 +79,7 @@ final class ReplicaChoice {
         least = penalty;
         best = node;
       }
-      sound += doubt == 0 || connecting ? 1 : 0;
+      sound += doubt == 0 ? 1 : 0;
     }
     return best;
   }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -56,7 +57,7 @@ final class Scatter implements AutoCloseable {
   private final Errand errand;
   private final Context context;
   private final Map<Integer, Need> open = new HashMap<>();
-  private final Set<Call> calls = new LinkedHashSet<>();
+  private final SequencedSet<Call> calls = new LinkedHashSet<>();
   private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
 
   private final long startNanos = System.nanoTime();
@@ -165,10 +166,12 @@ final class Scatter implements AutoCloseable {
     }
     if (leftOver || errand.streams()) {
       launch(false, now);
-    } else if (lagNanos == Long.MAX_VALUE && 4 * calls.size() <= firstCalls && firstCalls > 1) {
+    } else if (lagNanos == Long.MAX_VALUE && !calls.isEmpty() && 4 * calls.size() <= firstCalls) {
       lagNanos = Math.max(LEAST_LAG_NANOS, (now - startNanos) * 3 / 2);
-      watchNanos =
-          Math.min(watchNanos - now, startNanos + lagNanos + MILLISECONDS.toNanos(1) - now) + now;
+      long lagsAt = calls.getLast().startNanos() + lagNanos;
+      if (lagsAt - watchNanos < 0) {
+        watchNanos = lagsAt;
+      }
     }
   }
 
@@ -238,7 +241,7 @@ final class Scatter implements AutoCloseable {
   private void start(Call call) {
     context.hedges.earn();
     calls.add(call);
-    call.start(errand.work());
+    call.start(errand);
   }
 
   @Override

@@ -34,6 +34,7 @@ class ScatterTest {
 
   private final Security security = new Security("s".repeat(32), false);
   private final Peers peers = new Peers(security);
+  private final NodeLink.Shared shared = new NodeLink.Shared(peers);
   private final Cancellation cancellation = new Cancellation();
   private final List<FakeShard> shards = new ArrayList<>();
   private final Map<Manner, NodeLink> links = new EnumMap<>(Manner.class);
@@ -146,7 +147,7 @@ class ScatterTest {
   private NodeLink start(Manner manner) {
     var shard = new FakeShard(manner, security);
     shards.add(shard);
-    return new NodeLink(shard.name(), peers, new UsualDelay(), () -> true, null);
+    return new NodeLink(shard.name(), shared, () -> true, null);
   }
 
   private Map<Integer, List<Integer>> partsByRange(
