@@ -91,9 +91,14 @@ public class Peers implements AutoCloseable {
    */
   public void reconnect(String node) {
     Connection connection = connections.get(node);
-    if (connection != null && connection.channel().getState(false) == ConnectivityState.READY) {
+    if (connection != null && isConnected(node)) {
       connection.channel().enterIdle();
     }
+  }
+
+  public boolean isConnected(String node) {
+    Connection connection = connections.get(node);
+    return connection != null && connection.channel().getState(false) == ConnectivityState.READY;
   }
 
   private Connection connect(String node) {

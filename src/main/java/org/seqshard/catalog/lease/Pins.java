@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
 import org.seqshard.common.ErrorCode;
@@ -17,19 +19,29 @@ import org.seqshard.wire.Forecast;
 public final class Pins {
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** A longer wait was this process being paused, which says nothing about the voters. */
-  private static final long LONGEST_COUNTED_NANOS = 10 * RETRY_NANOS;
+  /** How many times its patience a query waits while there is reason to expect news. */
+  private static final int PATIENCE_WHILE_EXPECTING = 3;
 
   private final long origin = System.nanoTime();
   private final Leases leases = new Leases();
   private final SortedMultiset<Long> pinned = TreeMultiset.create();
   private final Runnable askVoters;
+  private final BooleanSupplier expectsNews;
+  private final LongSupplier listeningClock;
   private long oldestWithFiles;
   private long gaveUpAt = -1;
 
-  /** The action asks the voters for forecasts, and must not block. */
-  public Pins(Runnable askVoters) {
+  /**
+   * None of the three may block.
+   *
+   * @param askVoters asks them for forecasts
+   * @param expectsNews whether a connection is being made or a change fetched
+   * @param listeningClock stands still while this process could not hear an answer
+   */
+  public Pins(Runnable askVoters, BooleanSupplier expectsNews, LongSupplier listeningClock) {
     this.askVoters = askVoters;
+    this.expectsNews = expectsNews;
+    this.listeningClock = listeningClock;
   }
 
   public synchronized void learn(CatalogState state) {
@@ -64,10 +76,13 @@ public final class Pins {
       if (state.isPresent()) {
         return hold(state.get());
       }
-      if (waited > patienceNanos) {
+      boolean tooLong =
+          waited > patienceNanos
+              && (waited > PATIENCE_WHILE_EXPECTING * patienceNanos || !expectsNews.getAsBoolean());
+      if (tooLong) {
         gaveUpAt = now;
       }
-      if (waited > patienceNanos || (gaveUpAt >= 0 && !leases.reachPast(gaveUpAt))) {
+      if (tooLong || (gaveUpAt >= 0 && !leases.reachPast(gaveUpAt))) {
         throw new SeqshardException(
             ErrorCode.NO_QUORUM,
             "This node cannot reach a majority of the catalog's voters, so it cannot tell which"
@@ -77,8 +92,9 @@ public final class Pins {
       if (next == Long.MAX_VALUE || !leases.reachPast(began)) {
         askVoters.run();
       }
+      long listened = listeningClock.getAsLong();
       pause(Math.min(RETRY_NANOS, next - now));
-      waited += next == Long.MAX_VALUE ? Math.min(now() - now, LONGEST_COUNTED_NANOS) : 0;
+      waited += next == Long.MAX_VALUE ? listeningClock.getAsLong() - listened : 0;
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
@@ -27,6 +28,7 @@ import org.seqshard.catalog.voters.Voter;
 import org.seqshard.catalog.voters.VoterService;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.net.Deafness;
 import org.seqshard.net.Peers;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
@@ -83,9 +85,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .setHttpUrl(config.httpUrl())
             .setZone(config.zone())
             .build();
-    follower = new Follower(name, history, peers, applier);
+    LongSupplier listeningClock = () -> System.nanoTime() - Deafness.nanos();
+    follower = new Follower(name, history, peers, applier, listeningClock);
     discovery = new Discovery(config, history, follower);
-    watch = new Watch(self(), history, follower, peers, timer);
+    watch = new Watch(self(), history, follower, peers, timer, listeningClock);
     submitter = new Submitter(history, follower, watch, peers, timer::isShutdown);
     joiner = new Joiner(record, history, submitter, hasFile);
     voter = new Voter(name, folder.seats(), peers, history);

@@ -1,13 +1,13 @@
 package org.seqshard.catalog.node;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.common.SeqshardException;
 import org.seqshard.net.Calls;
 import org.seqshard.net.Peers;
 import org.seqshard.net.RpcErrors;
@@ -17,29 +17,33 @@ import org.seqshard.wire.ChangesRequest;
 
 /**
  * Fetches changes from the first node that tells of them, and from a later one if that is slow. So
- * they spread as leases do, from voters to relays to the rest. Never blocks.
+ * they spread as leases do, from voters to relays to the rest. A node holds up the others only
+ * while its fetch is under way, and gains nothing by being asked again. Never blocks.
  */
 final class Follower {
-  private static final int MAX_DOUBLINGS = 4;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final String name;
   private final History history;
   private final Peers peers;
   private final Executor applier;
-  private final Set<String> asking = ConcurrentHashMap.newKeySet();
+  private final LongSupplier listeningClock;
+  private final Map<String, Fetch> lastFetches = new ConcurrentHashMap<>();
   private volatile String lastFailure = "";
   private volatile @Nullable String lastSource;
   private volatile boolean heardOfState;
-  private long stuckAtIndex = -1;
-  private int tries;
-  private long nextTryNanos;
+  private long behindAtIndex = -1;
+  private long behindSinceNanos;
 
-  Follower(String name, History history, Peers peers, Executor applier) {
+  private record Fetch(long after, long beganNanos, CompletableFuture<?> ended) {}
+
+  Follower(
+      String name, History history, Peers peers, Executor applier, LongSupplier listeningClock) {
     this.name = name;
     this.history = history;
     this.peers = peers;
     this.applier = applier;
+    this.listeningClock = listeningClock;
   }
 
   /** The node, which has just been heard from, has this index. */
@@ -49,16 +53,40 @@ final class Follower {
       return;
     }
     heardOfState = true;
-    if (own != stuckAtIndex) {
-      stuckAtIndex = own;
-      tries = 0;
-    } else if (nextTryNanos - System.nanoTime() > 0) {
-      return;
+    long now = listeningClock.getAsLong();
+    if (own != behindAtIndex) {
+      behindAtIndex = own;
+      behindSinceNanos = now;
     }
-    if (fetch(node, index).isPresent() || tries == 0) {
-      long wait = history.known().map(state -> Pace.of(state).hedgeNanos()).orElse(0L);
-      nextTryNanos = System.nanoTime() + (wait << Math.min(tries++, MAX_DOUBLINGS));
+    Fetch last = lastFetches.get(node);
+    boolean justTried =
+        last != null && last.after() == own && now - last.beganNanos() < allowanceNanos(1);
+    if (!justTried && now - behindSinceNanos >= allowanceNanos(underWay(own))) {
+      var _ = fetch(node, index);
     }
+  }
+
+  /** Whether this index is still lacking after the time that two nodes get to deliver it. */
+  synchronized boolean isStuckBelow(long index) {
+    return history.index() == behindAtIndex
+        && behindAtIndex < index
+        && listeningClock.getAsLong() - behindSinceNanos >= allowanceNanos(2);
+  }
+
+  boolean isFetching() {
+    return underWay(history.index()) > 0;
+  }
+
+  /** Doubles with each fetch, since the cause may be a large change or a slow link. */
+  private long allowanceNanos(long fetches) {
+    long hedge = history.known().map(state -> Pace.of(state).hedgeNanos()).orElse(0L);
+    return (hedge << fetches) - hedge;
+  }
+
+  private long underWay(long after) {
+    return lastFetches.values().stream()
+        .filter(fetch -> fetch.after() == after && !fetch.ended().isDone())
+        .count();
   }
 
   boolean hasHeardOfState() {
@@ -66,18 +94,21 @@ final class Follower {
   }
 
   /** Empty if the node is being asked already. The future never fails. */
-  Optional<CompletableFuture<?>> fetch(String node, long wanted) {
-    if (node.equals(name) || !asking.add(node)) {
+  synchronized Optional<CompletableFuture<?>> fetch(String node, long wanted) {
+    Fetch last = lastFetches.get(node);
+    if (node.equals(name) || (last != null && !last.ended().isDone())) {
       return Optional.empty();
     }
     long after = history.index();
     var request =
         ChangesRequest.newBuilder().setCluster(history.cluster()).setAfter(after).setWanted(wanted);
     var stub = CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(TIMEOUT);
-    return Optional.of(
+    var ended =
         Calls.<ChangesReply>ask(node, reply -> stub.changes(request.build(), reply))
             .thenAcceptAsync(changes -> learn(node, after, changes), applier)
-            .handle((_, failure) -> finish(node, failure)));
+            .exceptionally(failure -> failed(node, failure));
+    lastFetches.put(node, new Fetch(after, listeningClock.getAsLong(), ended));
+    return Optional.of(ended);
   }
 
   private void learn(String node, long after, ChangesReply changes) {
@@ -90,12 +121,9 @@ final class Follower {
     }
   }
 
-  private boolean finish(String node, @Nullable Throwable failure) {
-    if (failure != null) {
-      SeqshardException error = RpcErrors.fromStatus(node, failure);
-      lastFailure = error.getMessage();
-    }
-    return asking.remove(node);
+  private @Nullable Void failed(String node, Throwable failure) {
+    lastFailure = RpcErrors.fromStatus(node, failure).getMessage();
+    return null;
   }
 
   String lastFailure() {

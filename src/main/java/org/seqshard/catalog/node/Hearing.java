@@ -3,6 +3,7 @@ package org.seqshard.catalog.node;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.lease.Pins;
@@ -15,13 +16,16 @@ final class Hearing {
   private final Pins pins;
   private final Liveness liveness;
   private final Reports reports = new Reports();
-  private volatile long heardNanos = System.nanoTime();
+  private final LongSupplier listeningClock;
+  private volatile long heardNanos;
   private volatile @Nullable String leader;
   private volatile long settledIndex;
 
-  Hearing(History history, Pins pins, Consumer<String> onReturn) {
+  Hearing(History history, Pins pins, Consumer<String> onReturn, LongSupplier listeningClock) {
     this.history = history;
     this.pins = pins;
+    this.listeningClock = listeningClock;
+    this.heardNanos = listeningClock.getAsLong();
     this.liveness = new Liveness(System::nanoTime, onReturn);
   }
 
@@ -42,7 +46,7 @@ final class Hearing {
 
   /** A relay that has lost the voters looks for them itself. */
   void notLost() {
-    heardNanos = System.nanoTime();
+    heardNanos = listeningClock.getAsLong();
   }
 
   Reports reports() {
@@ -70,9 +74,10 @@ final class Hearing {
    * left. One thread at a time.
    */
   boolean takeLost() {
-    boolean lost = System.nanoTime() - heardNanos > Pace.of(history.current()).downAfterNanos();
+    boolean lost =
+        listeningClock.getAsLong() - heardNanos > Pace.of(history.current()).downAfterNanos();
     if (lost) {
-      heardNanos = System.nanoTime();
+      notLost();
     }
     return lost;
   }

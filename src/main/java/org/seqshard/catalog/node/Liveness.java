@@ -1,15 +1,11 @@
 package org.seqshard.catalog.node;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.seqshard.catalog.CatalogState;
@@ -26,7 +22,7 @@ final class Liveness {
   private final Consumer<String> onReturn;
   private volatile Map<Long, Long> absentSinceByBoot = Map.of();
   private volatile long oldestIndexInUse;
-  private Set<String> down = Set.of();
+  private Map<String, Long> downSinceByName = Map.of();
   private List<Long> countedDigests = List.of();
 
   Liveness(LongSupplier nanoClock, Consumer<String> onReturn) {
@@ -48,7 +44,7 @@ final class Liveness {
     if (!digests.equals(countedDigests)) {
       countedDigests = digests;
       count(replies, now - downAfter);
-      noteReturns(state);
+      noteReturns(state, now - 2 * downAfter);
     }
   }
 
@@ -64,14 +60,25 @@ final class Liveness {
     absentSinceByBoot = next;
   }
 
-  private void noteReturns(CatalogState state) {
-    Set<String> before = down;
-    down =
-        state.nodes().values().stream()
-            .filter(node -> absentSinceByBoot.containsKey(node.getBoot()))
-            .map(NodeRecord::getName)
-            .collect(toSet());
-    Sets.difference(before, down).forEach(onReturn);
+  /**
+   * Tells only of nodes that were away for long, since TCP has then backed off as long. One that
+   * was missed briefly may be short of CPU, and a new connection from every node would keep it so.
+   */
+  private void noteReturns(CatalogState state, long awayBeforeNanos) {
+    Map<String, Long> down = new HashMap<>();
+    for (NodeRecord node : state.nodes().values()) {
+      Long since = absentSinceByBoot.get(node.getBoot());
+      if (since != null) {
+        down.put(node.getName(), since);
+      }
+    }
+    downSinceByName.forEach(
+        (node, since) -> {
+          if (!down.containsKey(node) && since - awayBeforeNanos < 0) {
+            onReturn.accept(node);
+          }
+        });
+    downSinceByName = down;
   }
 
   Duration downFor(String node, CatalogState state) {

@@ -18,6 +18,7 @@ final class Relays {
 
   private final Squads squads;
   private final LongSupplier clock;
+  private final Predicate<String> isOpening;
   private final RandomGenerator random;
   private List<String> own = List.of();
   private boolean waiting;
@@ -26,9 +27,11 @@ final class Relays {
   private long spareTrustedNanos;
   private int fruitlessSpares;
 
-  Relays(String name, LongSupplier nanoClock, RandomGenerator random) {
+  /** The predicate says whether a connection to a node is being made. */
+  Relays(String name, LongSupplier nanoClock, Predicate<String> isOpening, RandomGenerator random) {
     this.squads = new Squads(name);
     this.clock = nanoClock;
+    this.isOpening = isOpening;
     this.random = random;
   }
 
@@ -48,7 +51,8 @@ final class Relays {
     Pace pace = Pace.of(state);
     if (waiting && !own.isEmpty() && now - waitingSinceNanos > pace.renewalNanos() * 3 / 4) {
       long trust = (pace.leaseNanos() / 2) << Math.min(fruitlessSpares, MAX_DOUBLINGS);
-      if (spare == null || now - spareTrustedNanos > trust) {
+      // Another spare would need a handshake too, and make this one slower.
+      if (spare == null || (now - spareTrustedNanos > trust && !isOpening.test(spare))) {
         List<String> others = new ArrayList<>(squads.callersOfVoters(state, isUp));
         others.removeAll(own);
         fruitlessSpares += spare == null ? 0 : 1;

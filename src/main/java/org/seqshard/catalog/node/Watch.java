@@ -2,7 +2,6 @@ package org.seqshard.catalog.node;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,22 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.seqshard.catalog.CatalogState;
 import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.lease.Moment;
 import org.seqshard.catalog.lease.Pins;
 import org.seqshard.catalog.node.Reports.Report;
-import org.seqshard.net.Calls;
 import org.seqshard.net.Peers;
 import org.seqshard.wire.Absentees;
-import org.seqshard.wire.CatalogPeerGrpc;
-import org.seqshard.wire.CatalogPeerGrpc.CatalogPeerStub;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.Holder;
@@ -38,13 +32,12 @@ final class Watch {
   private final Holder self;
   private final History history;
   private final Follower follower;
-  private final Peers peers;
+  private final Lines lines;
   private final ScheduledExecutorService timer;
-  private final Pins pins = new Pins(this::hurry);
+  private final Pins pins;
   private final Hearing hearing;
   private final Relays relays;
   private final Sightings callers = new Sightings();
-  private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final AtomicLong wantedIndex = new AtomicLong();
   private volatile long roundNanos = System.nanoTime();
@@ -55,14 +48,17 @@ final class Watch {
       History history,
       Follower follower,
       Peers peers,
-      ScheduledExecutorService timer) {
+      ScheduledExecutorService timer,
+      LongSupplier listeningClock) {
     this.self = self;
     this.history = history;
     this.follower = follower;
-    this.peers = peers;
+    this.lines = new Lines(peers, listeningClock);
     this.timer = timer;
-    this.hearing = new Hearing(history, pins, peers::reconnect);
-    this.relays = new Relays(self.getNode(), System::nanoTime, new SplittableRandom());
+    this.pins = new Pins(this::hurry, this::expectsNews, listeningClock);
+    this.hearing = new Hearing(history, pins, peers::reconnect, listeningClock);
+    this.relays =
+        new Relays(self.getNode(), listeningClock, lines::isOpening, new SplittableRandom());
   }
 
   Pins pins() {
@@ -71,6 +67,10 @@ final class Watch {
 
   Pin pin(long epoch) {
     return pins.pin(epoch, Pace.of(history.current()).patienceNanos());
+  }
+
+  private boolean expectsNews() {
+    return lines.isAnyOpening() || follower.isFetching();
   }
 
   Hearing hearing() {
@@ -150,8 +150,10 @@ final class Watch {
     if (through.isEmpty()) {
       Set<String> voters = new HashSet<>(state.voters());
       voters.addAll(pins.voters());
+      lines.retain(voters);
       shuffled(voters).forEach(voter -> glance(voter, request, known));
     } else {
+      lines.retain(through);
       shuffled(through).forEach(relay -> askRelay(relay, request, known));
     }
   }
@@ -178,8 +180,9 @@ final class Watch {
   }
 
   private void glance(String voter, GlanceRequest request, Map<Long, Absentees> known) {
-    this.<GlanceReply>call(
+    lines.<GlanceReply>call(
         voter,
+        timeoutNanos(),
         (stub, reply) -> stub.glance(request, reply),
         (reply, spoken) -> {
           if (reply.hasForecast()) {
@@ -191,13 +194,11 @@ final class Watch {
   }
 
   private void askRelay(String relay, GlanceRequest request, Map<Long, Absentees> known) {
-    this.<RelayReply>call(
+    lines.<RelayReply>call(
         relay,
+        timeoutNanos(),
         (stub, reply) -> stub.relay(request, reply),
         (reply, spoken) -> {
-          if (reply.getHasNews()) {
-            relays.hadNews(relay);
-          }
           hearing.notLost();
           List<Report> heard =
               reply.getHearsayList().stream()
@@ -205,30 +206,17 @@ final class Watch {
                   .toList();
           // The relay may still be fetching what the voters told it of.
           var indexes = heard.stream().mapToLong(report -> report.reply().getIndex());
-          follower.heard(relay, indexes.reduce(reply.getIndex(), Math::max));
+          long index = indexes.reduce(reply.getIndex(), Math::max);
+          follower.heard(relay, index);
+          // Forecasts are of no use without the states that they speak of.
+          if (reply.getHasNews() && !follower.isStuckBelow(index)) {
+            relays.hadNews(relay);
+          }
           hearing.hear(heard);
         });
   }
 
-  private <T> void call(
-      String node,
-      BiConsumer<CatalogPeerStub, StreamObserver<T>> call,
-      BiConsumer<T, Moment> onReply) {
-    if (!asking.add(node)) {
-      return;
-    }
-    long timeout = Pace.of(history.current()).downAfterNanos();
-    var stub = CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(timeout, NANOSECONDS);
-    long sent = System.nanoTime();
-    var _ =
-        Calls.<T>ask(node, reply -> call.accept(stub, reply))
-            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, System.nanoTime())))
-            .whenComplete(
-                (_, failure) -> {
-                  if (failure != null && System.nanoTime() - sent >= timeout / 2) {
-                    peers.reconnect(node);
-                  }
-                  asking.remove(node);
-                });
+  private long timeoutNanos() {
+    return Pace.of(history.current()).downAfterNanos();
   }
 }

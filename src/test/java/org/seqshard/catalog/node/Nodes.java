@@ -35,6 +35,7 @@ import org.seqshard.cli.local.Ports;
 import org.seqshard.net.Peers;
 import org.seqshard.net.RpcServer;
 import org.seqshard.net.Security;
+import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.Settings;
@@ -49,6 +50,7 @@ final class Nodes implements AutoCloseable {
   private final List<String> names = new ArrayList<>();
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, ClientInterceptor> fetchFaults = new ConcurrentHashMap<>();
   private boolean founderHasSeeds = true;
 
   private record Node(ClusterCatalog catalog, RpcServer server, Peers peers) {}
@@ -106,9 +108,10 @@ final class Nodes implements AutoCloseable {
           @Override
           public Channel channel(String to) {
             boolean cut = cuts.contains(List.of(node, names.indexOf(to)));
-            return cut
-                ? ClientInterceptors.intercept(super.channel(to), new BlackHole())
-                : super.channel(to);
+            var fault = cut ? new BlackHole() : fetchFaults.get(names.indexOf(to));
+            return fault == null
+                ? super.channel(to)
+                : ClientInterceptors.intercept(super.channel(to), fault);
           }
         };
     var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER);
@@ -146,7 +149,25 @@ final class Nodes implements AutoCloseable {
     }
   }
 
+  /** The node answers every call but those for changes, which fail at once or hang. */
+  void spoilFetchesFrom(int node, boolean hang) {
+    fetchFaults.put(
+        node,
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if (!method.equals(CatalogPeerGrpc.getChangesMethod())) {
+              return next.newCall(method, options);
+            }
+            var limited = hang ? options : options.withDeadlineAfter(Duration.ZERO);
+            return new BlackHole().interceptCall(method, limited, next);
+          }
+        });
+  }
+
   void heal() {
+    fetchFaults.clear();
     cuts.clear();
   }
 

@@ -1,6 +1,7 @@
 package org.seqshard.catalog.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.HashMultiset;
@@ -21,10 +22,11 @@ class RelaysTest {
       new MemoryCatalog(Settings.getDefaultInstance(), NODES).state();
 
   private final Random random = new Random(1);
+  private final Set<String> opening = new HashSet<>();
   private long now;
 
   private Relays at(String node) {
-    return new Relays(node, () -> now, random);
+    return new Relays(node, () -> now, opening::contains, random);
   }
 
   private List<String> nextRound(Relays relays) {
@@ -66,5 +68,16 @@ class RelaysTest {
     }
     relays.hadNews("n33");
     assertEquals(List.of("n32", "n33"), nextRound(relays));
+  }
+
+  @Test
+  void spareIsKeptWhileItsConnectionIsBeingMade() {
+    Relays relays = at("n40");
+    nextRound(relays);
+    String spare = nextRound(relays).get(2);
+    opening.add(spare);
+    IntStream.range(0, 8).forEach(_ -> assertEquals(spare, nextRound(relays).get(2)));
+    opening.clear();
+    assertNotEquals(spare, nextRound(relays).get(2));
   }
 }

@@ -289,6 +289,23 @@ class VoterFaultsTest {
   }
 
   @Test
+  void nodesReadThoughRelaysPassOnLeasesButNoChanges() {
+    try (var nodes = new Nodes(root, 13, 5)) {
+      nodes.start(5);
+      nodes.start(6);
+      int[] relayed = IntStream.range(7, 13).toArray();
+      nodes.start(relayed);
+      // As if the relay had died after it forwarded the command, whose result node 7 then awaits.
+      nodes.spoilFetchesFrom(5, false);
+      assertAllRead(nodes.commit(7), nodes, relayed);
+
+      nodes.spoilFetchesFrom(5, true);
+      nodes.spoilFetchesFrom(6, true);
+      assertAllRead(nodes.commit(0), nodes, relayed);
+    }
+  }
+
+  @Test
   void pinOnOneNodeHoldsBackCleanUpOnAnother() {
     try (var nodes = new Nodes(root, 2)) {
       try (Pin pin = nodes.at(1).pin()) {
