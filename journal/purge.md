@@ -29,3 +29,17 @@ We first meant each node to search its files for the ids of removed samples. Tha
 "No unnamed file" is never true while loads and merges run. Each node therefore lists its files once, and waits for just those to be named or deleted. The purge must also give up its own pin before it waits, or it would keep the old files alive itself.
 
 A removal that commits during a purge makes the purge start again. Builders read the sample set at different moments, so the commit would otherwise zero the count while some ranges still held the sample.
+
+## Names in the Raft logs
+
+The commands that loaded a sample hold its name, tags and attributes. We hoped that a snapshot after the purge would end that. It does not. On three voters, a sample was committed and then dropped from the state, and their folders were searched for its name:
+
+| after | the name is in |
+| --- | --- |
+| it left the state | the open log segment and both retained snapshots |
+| 512, 1,024 and 1,536 more commands, each with its snapshots | the open segment, which Ratis does not delete before it has reached 4 MB and been closed |
+| then a rolling restart | nothing |
+| a rolling restart with no snapshot since the name left | a closed segment on every voter, since the leader sends a new member its log |
+| then a restart of everything | nothing: the new group starts from a snapshot of the present state |
+
+To do it without a restart would take a forced snapshot, then a new seat for each voter in turn or a segment for each entry. The first lowers the catalog's tolerance of faults at every purge, and the second adds a file to every command. Neither was built, and the manual names the restart. By reading, a name could also outlast that in the receipt of a refused commit, for 32,768 commands.

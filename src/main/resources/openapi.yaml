@@ -218,13 +218,13 @@ paths:
   /v1/versions/keep:
     post:
       summary: Set how many of the newest versions are retained (admin)
-      parameters: [{ name: count, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 10000 } }]
+      parameters: [{ name: count, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 10000 } }, { $ref: "#/components/parameters/SinceIndex" }]
       responses:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/pins:
-    parameters: [{ $ref: "#/components/parameters/Name" }]
+    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/SinceIndex" }]
     post:
       summary: Retain a version under a name (admin)
       parameters: [{ name: version, in: query, schema: { type: integer }, description: The newest if absent }]
@@ -255,6 +255,7 @@ paths:
       summary: Make a user's token (admin)
       parameters:
         - { $ref: "#/components/parameters/Name" }
+        - { $ref: "#/components/parameters/SinceIndex" }
         - { name: role, in: query, schema: { enum: [reader, admin], default: reader } }
         - { name: replace, in: query, schema: { type: boolean, default: false } }
       responses:
@@ -265,7 +266,7 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
     delete:
       summary: Revoke a user's token (admin)
-      parameters: [{ $ref: "#/components/parameters/Name" }]
+      parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/SinceIndex" }]
       responses:
         "200": { description: No node that is in touch with the voters takes it any more }
         default: { $ref: "#/components/responses/Failure" }
@@ -290,7 +291,7 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/drain:
-    parameters: [{ name: node, in: query, required: true, schema: { type: string }, description: Its name or URL }]
+    parameters: [{ name: node, in: query, required: true, schema: { type: string }, description: Its name or URL }, { $ref: "#/components/parameters/SinceIndex" }]
     post:
       summary: Start moving a node's ranges and vote to others (admin)
       responses:
@@ -306,7 +307,7 @@ paths:
     parameters: [{ name: wait, in: query, schema: { type: integer, maximum: 3600, default: 120 }, description: Seconds to wait for the files to go }]
     post:
       summary: Take removed and replaced samples off every disk (admin)
-      parameters: [{ name: end_pins, in: query, schema: { type: boolean, default: false } }]
+      parameters: [{ name: end_pins, in: query, schema: { type: boolean, default: false } }, { $ref: "#/components/parameters/SinceIndex" }]
       responses:
         "200": { description: "`version`, `ended_versions`, and `problems`: empty once all is gone", content: { application/json: {} } }
         default: { $ref: "#/components/responses/Failure" }
@@ -375,6 +376,7 @@ components:
 
   parameters:
     File: { name: file, in: query, schema: { type: string }, description: The file's name for errors and for telling its format }
+    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before this request. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing." }
     Name: { name: name, in: query, required: true, schema: { type: string } }
 
   requestBodies:
@@ -392,6 +394,7 @@ components:
             type: object
             properties:
               keep: { type: integer }
+              index: { type: integer, description: For since_index }
               versions:
                 type: array
                 items:

@@ -37,6 +37,7 @@ final class Draft {
     require(
         command.getClaim() == 0 || command.getClaim() >= head.getFence(),
         "The change took so long that its files may have been cleaned up.");
+    LateChanges.admit(this, command);
     switch (command.getChangeCase()) {
       case JOIN_NODES -> Membership.join(this, command.getJoinNodes().getJoinsList());
       case DRAIN_NODE -> Membership.drain(this, command.getDrainNode());

@@ -36,7 +36,7 @@ final class DrainCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
       Call call = undo ? Call.delete("/v1/drain") : Call.post("/v1/drain");
-      String name = client.settle(call.with("node", node), Named.class).node();
+      String name = client.administer(call.with("node", node), Named.class).node();
       if (!undo && !Patience.await(Duration.ofSeconds(waitSeconds), () -> isEmpty(client, name))) {
         throw new SeqshardException(
             ErrorCode.UNAVAILABLE,

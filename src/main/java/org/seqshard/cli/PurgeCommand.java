@@ -31,10 +31,15 @@ final class PurgeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Call call = verify ? Call.get("/v1/purge") : Call.post("/v1/purge").with("end_pins", endPins);
+    Call call =
+        (verify ? Call.get("/v1/purge") : Call.post("/v1/purge").with("end_pins", endPins))
+            .with("wait", waitSeconds);
     PurgeReport report;
     try (Client client = connection.open()) {
-      report = client.settle(call.with("wait", waitSeconds), PurgeReport.class);
+      report =
+          verify
+              ? client.settle(call, PurgeReport.class)
+              : client.administer(call, PurgeReport.class);
     }
     if (!report.endedVersions().isEmpty()) {
       System.out.println("Ended versions " + report.endedVersions() + ".");

@@ -30,7 +30,7 @@ final class TokenCommand {
             .with("role", admin ? "admin" : "reader")
             .with("replace", replace);
     try (Client client = connection.open()) {
-      System.out.println(client.send(call).json(Granted.class).token());
+      System.out.println(client.administer(call, Granted.class).token());
     }
   }
 
@@ -49,7 +49,7 @@ final class TokenCommand {
   void revoke(@Parameters(paramLabel = "USER") String user, @Mixin Connection connection)
       throws IOException {
     try (Client client = connection.open()) {
-      client.send(Call.delete("/v1/users").with("name", user)).close();
+      client.administer(Call.delete("/v1/users").with("name", user), Object.class);
       System.out.println("Revoked the token of " + user);
     }
   }

@@ -40,17 +40,18 @@ final class VersionsCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
       if (pin != null) {
-        client.send(Call.post("/v1/pins").with("name", pin).with("version", version)).close();
+        client.administer(
+            Call.post("/v1/pins").with("name", pin).with("version", version), Versions.class);
       }
       if (unpin != null) {
-        client.send(Call.delete("/v1/pins").with("name", unpin)).close();
+        client.administer(Call.delete("/v1/pins").with("name", unpin), Versions.class);
       }
       if (keep != null) {
-        client.send(Call.post("/v1/versions/keep").with("count", keep)).close();
+        client.administer(Call.post("/v1/versions/keep").with("count", keep), Versions.class);
       }
       Terminal.table(
           List.of("version", "committed", "pins"),
-          client.send(Call.get("/v1/versions")).json(Versions.class).versions().stream()
+          client.versions().versions().stream()
               .map(v -> List.of(v.version(), v.committed(), String.join(",", v.pins())))
               .toList());
     }

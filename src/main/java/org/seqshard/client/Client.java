@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -147,10 +148,26 @@ public final class Client implements AutoCloseable {
 
   /** Sends a call that is safe to repeat until a node answers it or patience ends. */
   public <T> T settle(Call call, Class<T> reply) {
+    return settle(() -> call, reply);
+  }
+
+  /**
+   * Settles a purge, a drain, or a change of users or retained versions. A try that is given up on,
+   * and that a node reads later, undoes nothing newer.
+   */
+  public <T> T administer(Call call, Class<T> reply) {
+    return settle(() -> call.with("since_index", versions().index()), reply);
+  }
+
+  public Versions versions() {
+    return send(Call.get("/v1/versions")).json(Versions.class);
+  }
+
+  private <T> T settle(Supplier<Call> call, Class<T> reply) {
     var retries = retries();
     while (true) {
       try {
-        return send(call).json(reply);
+        return send(call.get()).json(reply);
       } catch (Transport.NotSent noNodeRuns) {
         throw noNodeRuns;
       } catch (SeqshardException e) {

@@ -133,9 +133,12 @@ public final class Loads implements AutoCloseable {
   /**
    * Takes removed and replaced samples off every disk, which ends all earlier versions. Waits this
    * long for the old files to be deleted.
+   *
+   * @param sinceIndex a state after which there must have been no removal, purge, or change of pins
+   *     or of how many versions are kept
    */
-  public PurgeReport purge(boolean endPins, int waitSeconds) {
-    return new Purge(tools, turns).run(endPins, waitSeconds);
+  public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
+    return new Purge(tools, turns).run(endPins, waitSeconds, sinceIndex.orElse(Long.MAX_VALUE));
   }
 
   public PurgeReport verifyPurge(int waitSeconds) {

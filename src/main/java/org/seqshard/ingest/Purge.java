@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Optional;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.catalog.CatalogState;
+import org.seqshard.catalog.LateChanges;
 import org.seqshard.catalog.Pin;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.BinTask;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.SweepTask;
 import org.seqshard.wire.VersionRecord;
@@ -20,9 +22,9 @@ import org.seqshard.wire.VersionRecord;
  */
 record Purge(Build.Tools tools, BuildTurns turns) {
   /** Does only the sweep if nothing has been removed since the last purge. */
-  PurgeReport run(boolean endPins, int waitSeconds) {
+  PurgeReport run(boolean endPins, int waitSeconds, long sinceIndex) {
     var tries = new Tries(tools.catalog());
-    List<Long> ended = tries.run(() -> rebuild(endPins, tries));
+    List<Long> ended = tries.run(() -> rebuild(endPins, sinceIndex, tries));
     return report(ended, SweepTask.newBuilder().setDropUploads(true).setWaitSeconds(waitSeconds));
   }
 
@@ -31,8 +33,11 @@ record Purge(Build.Tools tools, BuildTurns turns) {
   }
 
   /** Returns the versions that it ended. */
-  private List<Long> rebuild(boolean endPins, Tries tries) {
+  private List<Long> rebuild(boolean endPins, long sinceIndex, Tries tries) {
     Catalog catalog = tools.catalog();
+    if (LateChanges.isLateForPurge(catalog.current(), sinceIndex)) {
+      throw new Tries.Final(ErrorCode.UNAVAILABLE, LateChanges.REFUSAL);
+    }
     try (BuildTurns.Turn turn = turns.take();
         Pin pin = catalog.pin()) {
       CatalogState parent = pin.state();
@@ -48,9 +53,11 @@ record Purge(Build.Tools tools, BuildTurns turns) {
         throw new SeqshardException(
             ErrorCode.UNAVAILABLE, "A sample was removed during the purge.");
       }
-      Tries.commit(
-          catalog,
-          files.toBuilder().setBuild(turn.id()).setParentVersion(newest.version()).setPurge(true));
+      var commit =
+          files.toBuilder().setBuild(turn.id()).setParentVersion(newest.version()).setPurge(true);
+      // A pin makes no version, so the parent version does not show one that came after the check.
+      long seen = Math.min(sinceIndex, newest.index());
+      Tries.commit(catalog, Command.newBuilder().setCommitVersion(commit).setSinceIndex(seen));
       return newest.head().getVersionsList().stream().map(VersionRecord::getVersion).toList();
     }
   }

@@ -80,9 +80,13 @@ final class Tries {
     }
   }
 
-  /** Returns the new version. A refusal only means that the cluster has moved on meanwhile. */
   static long commit(Catalog catalog, CommitVersion.Builder commit) {
-    Outcome outcome = catalog.submit(Command.newBuilder().setCommitVersion(commit));
+    return commit(catalog, Command.newBuilder().setCommitVersion(commit));
+  }
+
+  /** Returns the new version. A refusal only means that the cluster has moved on meanwhile. */
+  static long commit(Catalog catalog, Command.Builder commit) {
+    Outcome outcome = catalog.submit(commit);
     if (outcome instanceof Outcome.Refused(var code, var reason) && code == ErrorCode.CONFLICT) {
       throw new SeqshardException(ErrorCode.UNAVAILABLE, reason);
     }

@@ -9,8 +9,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.seqshard.common.Json;
 
 class ClientTest {
   @Test
@@ -36,6 +39,36 @@ class ClientTest {
       slow.stop(0);
       failing.stop(0);
     }
+  }
+
+  @Test
+  void eachTryOfAnAdminsChangeNamesTheNewestIndex() throws IOException {
+    HttpServer node = server();
+    var index = new AtomicInteger();
+    List<String> tries = new CopyOnWriteArrayList<>();
+    node.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            if (exchange.getRequestMethod().equals("POST")) {
+              tries.add(exchange.getRequestURI().getQuery());
+            }
+            if (exchange.getRequestMethod().equals("GET") || tries.size() > 1) {
+              exchange.sendResponseHeaders(200, 0);
+              exchange
+                  .getResponseBody()
+                  .write(Json.write(Map.of("index", index.incrementAndGet())));
+            }
+          }
+        });
+
+    try (var client = new Client(List.of(url(node)), "token")) {
+      client.administer(Call.post("/v1/purge"), Object.class);
+    } finally {
+      node.stop(0);
+    }
+
+    assertEquals(List.of("since_index=1", "since_index=2"), tries);
   }
 
   private static HttpServer server() throws IOException {

@@ -8,12 +8,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.synth.Cohort;
@@ -44,7 +47,7 @@ class PurgeTest {
 
   @Test
   void binFilesAreThoseOfAClusterThatNeverHadTheSample(@TempDir Path folder) {
-    assertEquals(List.of(0L, 1L, 2L), loads.purge(false, 0).endedVersions());
+    assertEquals(List.of(0L, 1L, 2L), purge(false).endedVersions());
 
     try (var innocent = new LoadCluster(folder, 3, 64)) {
       innocent.load(COHORT.samples(0, 2));
@@ -62,11 +65,11 @@ class PurgeTest {
     Change staged = cluster.upload(COHORT.samples(2, 3));
     assertEquals(1, loads.verifyPurge(0).problems().size());
 
-    assertEquals(3, loads.purge(false, 0).problems().size());
+    assertEquals(3, purge(false).problems().size());
     cleanUp();
 
     assertEquals(new PurgeReport(3, List.of(), List.of()), loads.verifyPurge(0));
-    assertEquals(new PurgeReport(3, List.of(), List.of()), loads.purge(false, 0));
+    assertEquals(new PurgeReport(3, List.of(), List.of()), purge(false));
     var lost = assertThrows(SeqshardException.class, () -> cluster.commit(staged));
     assertEquals(ErrorCode.UPLOAD_LOST, lost.code());
     cluster.nodes.getLast().kill();
@@ -75,14 +78,49 @@ class PurgeTest {
 
   @Test
   void pinnedVersionEndsOnlyOnRequest() {
-    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
-    cluster.catalog.submit(Command.newBuilder().setPinVersion(pin)).orThrow();
+    pin();
 
-    var refusal = assertThrows(SeqshardException.class, () -> loads.purge(false, 0));
+    var refusal = assertThrows(SeqshardException.class, () -> purge(false));
 
     assertTrue(refusal.getMessage().contains("paper"));
-    assertEquals(3, loads.purge(true, 0).version());
+    assertEquals(3, purge(true).version());
     assertFalse(cluster.catalog.state().head().containsPins("paper"));
+  }
+
+  @Test
+  void pinMadeJustBeforeThePurgeCommitsStopsIt() {
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.getCommitVersion().getPurge()) {
+            pin();
+          }
+        };
+
+    assertEquals(
+        ErrorCode.CONFLICT, assertThrows(SeqshardException.class, () -> purge(false)).code());
+
+    assertEquals(3, cluster.catalog.state().dataset(1).samples().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeThatWasGivenUpOnDoesNotEraseASampleRemovedLater(boolean begun) {
+    var seen = Optional.of(cluster.catalog.state().index());
+    var removed = new AtomicBoolean(!begun);
+    if (!begun) {
+      remove(1);
+    }
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("Fetch") && !removed.getAndSet(true)) {
+            remove(1);
+          }
+        };
+
+    var refusal = assertThrows(SeqshardException.class, () -> loads.purge(true, 0, seen));
+
+    assertEquals(ErrorCode.UNAVAILABLE, refusal.code());
+    assertEquals(2, cluster.catalog.state().dataset(2).samples().size());
   }
 
   @Test
@@ -98,7 +136,7 @@ class PurgeTest {
           }
         };
 
-    assertEquals(4, loads.purge(false, 0).version());
+    assertEquals(4, purge(false).version());
 
     assertTrue(killed.get());
     try (var innocent = new LoadCluster(folder, 3, 64)) {
@@ -107,6 +145,15 @@ class PurgeTest {
     }
     cluster.assertTwoLiveCopies();
     cluster.assertHoldsExactly(COHORT.samples(0, 1));
+  }
+
+  private PurgeReport purge(boolean endPins) {
+    return loads.purge(endPins, 0, Optional.empty());
+  }
+
+  private void pin() {
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    cluster.catalog.submit(Command.newBuilder().setPinVersion(pin)).orThrow();
   }
 
   private void remove(int sample) {

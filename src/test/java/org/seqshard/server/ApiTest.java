@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.catalog.LateChanges;
 import org.seqshard.client.Answer;
 import org.seqshard.client.Call;
 import org.seqshard.client.Client;
@@ -168,6 +169,31 @@ class ApiTest {
 
       assertEquals(ErrorCode.UNAUTHENTICATED, refusal(ann, Client.queryCall("SELECT 1")).code());
     }
+  }
+
+  @Test
+  void adminsCallThatIsReadLateUndoesNothingNewer() {
+    Client client = cluster.client();
+    String node = cluster.url(2).toString();
+    Call grant = Call.post("/v1/users").with("name", "dan");
+    long seen = client.versions().index();
+    client.administer(grant, Granted.class);
+    client.administer(Call.delete("/v1/drain").with("node", node), Object.class);
+    client.administer(Call.post("/v1/versions/keep").with("count", 50), Object.class);
+
+    for (Call late :
+        List.of(
+            grant.with("replace", true),
+            Call.delete("/v1/users").with("name", "dan"),
+            Call.post("/v1/drain").with("node", node),
+            Call.post("/v1/pins").with("name", "late"),
+            Call.delete("/v1/pins").with("name", "paper"),
+            Call.post("/v1/versions/keep").with("count", 1),
+            Call.post("/v1/purge").with("end_pins", true))) {
+      var refusal = refusal(client, late.with("since_index", seen));
+      assertEquals(LateChanges.REFUSAL, refusal.getMessage(), late.target());
+    }
+    client.send(Call.post("/v1/users").with("name", "other").with("since_index", seen)).close();
   }
 
   @Test

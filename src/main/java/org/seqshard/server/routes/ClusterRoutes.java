@@ -66,7 +66,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
               .formatted(state.settings().getMinCopies()));
     }
     var command = DrainNode.newBuilder().setNode(node).setDraining(draining);
-    catalog.submit(Command.newBuilder().setDrainNode(command)).orThrow();
+    AdminChanges.submit(catalog, exchange, Command.newBuilder().setDrainNode(command));
     exchange.sendJson(new Named(node));
   }
 

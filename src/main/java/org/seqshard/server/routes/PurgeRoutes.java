@@ -21,7 +21,8 @@ public record PurgeRoutes(Loads loads) {
 
   private void purge(Exchange exchange) throws IOException {
     boolean endPins = exchange.flag("end_pins");
-    PurgeReport report = loads.purge(endPins, waitSeconds(exchange));
+    PurgeReport report =
+        loads.purge(endPins, waitSeconds(exchange), AdminChanges.sinceIndex(exchange));
     exchange.note("version", report.version());
     exchange.sendJson(report);
   }

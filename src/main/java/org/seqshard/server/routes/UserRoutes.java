@@ -82,12 +82,14 @@ public record UserRoutes(Catalog catalog) {
           ErrorCode.CONFLICT, name + " has a token. Ask to replace it, which ends the old one.");
     }
     String token = Tokens.generate();
-    catalog.submit(Command.newBuilder().setPutUser(Tokens.user(name, role, token))).orThrow();
+    AdminChanges.submit(
+        catalog, exchange, Command.newBuilder().setPutUser(Tokens.user(name, role, token)));
     exchange.sendJson(new Granted(token));
   }
 
   private void revoke(Exchange exchange) throws IOException {
-    catalog.submit(Command.newBuilder().setRemoveUser(exchange.required("name"))).orThrow();
+    AdminChanges.submit(
+        catalog, exchange, Command.newBuilder().setRemoveUser(exchange.required("name")));
     exchange.sendJson(Map.of());
   }
 }

@@ -18,8 +18,12 @@ import org.seqshard.wire.VersionRecord;
 public record VersionRoutes(Catalog catalog) {
   private static final long MOST_KEPT = 10_000;
 
-  /** The newest {@code keep} versions are retained, and the pinned ones besides. */
-  public record Versions(int keep, List<Version> versions) {}
+  /**
+   * The newest {@code keep} versions are retained, and the pinned ones besides.
+   *
+   * @param index of the newest catalog state that the node knows
+   */
+  public record Versions(int keep, long index, List<Version> versions) {}
 
   public record Version(long version, String committed, List<String> pins) {}
 
@@ -37,6 +41,7 @@ public record VersionRoutes(Catalog catalog) {
       exchange.sendJson(
           new Versions(
               head.getKeepVersions(),
+              catalog.current().index(),
               head.getVersionsList().stream().map(version -> describe(version, head)).toList()));
     }
   }
@@ -74,7 +79,7 @@ public record VersionRoutes(Catalog catalog) {
   }
 
   private void change(Exchange exchange, Command.Builder command) throws IOException {
-    catalog.submit(command).orThrow();
+    AdminChanges.submit(catalog, exchange, command);
     list(exchange);
   }
 }
