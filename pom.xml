@@ -108,6 +108,10 @@
         <configuration>
           <!-- Tests are too short to earn back what the optimising compiler costs. -->
           <argLine>-Xmx4g -XX:TieredStopAtLevel=1 --add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- One JVM for each four cores, since a test may run a whole cluster in it. -->
+          <forkCount>0.25C</forkCount>
+          <!-- This starts the longest class, bench.RealGenomesTest, among the first. -->
+          <runOrder>alphabetical</runOrder>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>

@@ -37,6 +37,9 @@ export async function succeed(program, args, env) {
 export const launcher = join(root, "seqshard");
 export const seqshard = (...args) => succeed(launcher, args);
 
+/** What the demo prints if all went well. */
+export const CENSUS = /^sample\thits\n\S+\t\d+$/m;
+
 /** Runs the demo, which leaves its cluster running. */
 export async function demo(program = launcher, name = "demo") {
   const dir = join(scratch, name);

@@ -1,9 +1,13 @@
 package org.seqshard.cli.local;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.seqshard.common.ErrorCode;
@@ -17,20 +21,43 @@ public final class Ports {
   private static final int FIRST = 20_000;
   private static final int PORTS = 12_000;
 
+  /** More than the clusters of any one process have at a time. */
+  private static final int MOST_CLAIMS = 512;
+
+  private static final InetAddress LOOPBACK = InetAddress.ofLiteral(Addresses.LOOPBACK);
+  private static final Queue<DatagramSocket> claims = new ArrayDeque<>();
   private static int next = ThreadLocalRandom.current().nextInt(PORTS);
 
   private Ports() {}
 
-  /** The first of this many free ports in a row, none of which this process was given lately. */
+  /**
+   * The first of this many free ports in a row, none of which a running process was given lately.
+   */
   public static synchronized int freeBlock(int count) {
     for (int tries = 0; tries < PORTS / count; tries++) {
       int first = FIRST + next;
       next = (next + count) % PORTS;
-      if (IntStream.range(first, first + count).allMatch(Ports::isFree)) {
+      if (IntStream.range(first, first + count).allMatch(port -> claim(port) && isFree(port))) {
         return first;
       }
     }
     throw new SeqshardException(ErrorCode.UNAVAILABLE, "No " + count + " ports in a row are free.");
+  }
+
+  /**
+   * A node's port looks free until the node starts, and while it is down. Holding the UDP port of
+   * the same number tells other processes that it is spoken for, and is not in the node's way.
+   */
+  private static boolean claim(int port) {
+    try {
+      claims.add(new DatagramSocket(port, LOOPBACK));
+    } catch (SocketException _) {
+      return false;
+    }
+    if (claims.size() > MOST_CLAIMS) {
+      claims.remove().close();
+    }
+    return true;
   }
 
   /** Else another cluster's node could answer for ours. A node that was just killed gets time. */
@@ -43,7 +70,7 @@ public final class Ports {
   }
 
   private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(Addresses.LOOPBACK))) {
+    try (var _ = new ServerSocket(port, 1, LOOPBACK)) {
       return true;
     } catch (IOException _) {
       return false;
