@@ -28,7 +28,8 @@ final class BinScanner {
   }
 
   void scan(List<Target> targets, Consumer<RowBatch> sink) {
-    List<BinRange> ranges = targets.stream().map(target -> target.range().bins()).toList();
+    boolean sweep = !scan.hasFamilies() && (allText || scan.getLeft().hasRegions());
+    List<BinRange> ranges = targets.stream().map(target -> target.range().bins(sweep)).toList();
     if (scan.getLeft().hasRegions()) {
       RegionScan.run(ranges.stream().map(BinRange::regions).toList(), scan, cancellation, sink);
     } else {

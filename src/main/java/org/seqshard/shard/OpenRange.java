@@ -7,15 +7,19 @@ import org.seqshard.index.range.BinRange;
 import org.seqshard.index.suffix.SuffixRange;
 import org.seqshard.store.StoredFile;
 
-/** One set of a range's files, checked and ready to read. Thread-safe. */
+/** One set of a range's files, ready to read. Thread-safe. */
 final class OpenRange {
   private final List<StoredFile> files;
   private final Supplier<BinRange> bins;
+  private final Supplier<BinRange> sweptBins;
   private final Supplier<SuffixRange> suffixes;
 
   OpenRange(List<StoredFile> files) {
     this.files = files;
     this.bins = Suppliers.memoize(() -> BinRange.open(files));
+    this.sweptBins =
+        Suppliers.memoize(
+            () -> BinRange.open(files.stream().map(StoredFile::readingAhead).toList()));
     this.suffixes = Suppliers.memoize(() -> SuffixRange.open(files));
   }
 
@@ -23,15 +27,16 @@ final class OpenRange {
     return files;
   }
 
-  BinRange bins() {
-    return bins.get();
+  /** A sweep reads every family in order, so the disk should read ahead for it. */
+  BinRange bins(boolean sweep) {
+    return (sweep ? sweptBins : bins).get();
   }
 
   SuffixRange suffixes() {
     return suffixes.get();
   }
 
-  /** Whether the files are still as they were checked, so that what was read from them holds. */
+  /** Whether the files are still as they were opened, so that what was read from them holds. */
   boolean intact() {
     for (StoredFile file : files) {
       if (!file.untouched()) {

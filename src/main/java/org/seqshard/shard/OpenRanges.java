@@ -39,7 +39,7 @@ final class OpenRanges {
       }
       try {
         if (range == null) {
-          range = new OpenRange(store.open(read.getFilesList()));
+          range = new OpenRange(read.getFilesList().stream().map(store::openScattered).toList());
           bySet.put(read.getFileSet(), range);
         }
         targets.add(new Target(read, range));

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder of immutable files. A file is checked whole before its first use, and one found damaged
- * is deleted, so that to everything else damage looks like absence. Thread-safe.
+ * A folder of immutable files. A file is checked whole before anything but a query uses it, and one
+ * found damaged is deleted, so that to everything else damage looks like absence. Thread-safe.
  */
 public final class FileStore {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
@@ -30,6 +30,7 @@ public final class FileStore {
   private final Path folder;
   private final boolean durable;
   private final Map<String, StoredFile> checked = new ConcurrentHashMap<>();
+  private final Map<String, StoredFile> scattered = new ConcurrentHashMap<>();
 
   /** A store whose files are synced before they get their names. */
   public static FileStore durable(Path folder) {
@@ -87,18 +88,42 @@ public final class FileStore {
     return refs.stream().map(this::open).toList();
   }
 
-  /** Like {@link #open}, but reads the whole file even if it was checked before. */
-  public StoredFile verify(FileRef ref) {
-    checked.remove(ref.getName());
-    StoredFile file;
+  /**
+   * The file for queries, which read a few scattered pages and check those. So it is checked whole
+   * only if there is a sign of damage. Throws as {@link #open} does.
+   */
+  public StoredFile openScattered(FileRef ref) {
+    StoredFile file = mapScattered(ref);
+    if (!file.untouched()
+        || file.frameDamage().isPresent()
+        || file.formatVersion() != FileFormat.VERSION) {
+      verify(ref);
+      file = mapScattered(ref);
+    }
+    return file;
+  }
+
+  private StoredFile mapScattered(FileRef ref) {
+    return scattered.computeIfAbsent(ref.getName(), _ -> map(ref, true));
+  }
+
+  private StoredFile map(FileRef ref, boolean forScatteredReads) {
+    String name = ref.getName();
     try {
       // After a failed check the next open verifies what is on the disk, which may be a new copy.
-      file = new StoredFile(ref, path(ref.getName()), () -> checked.remove(ref.getName()));
+      return StoredFile.map(ref, path(name), forScatteredReads, () -> checked.remove(name));
     } catch (NoSuchFileException e) {
-      throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + ref.getName() + " here.", e);
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + name + " here.", e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Like {@link #open}, but reads the whole file even if it was checked before. */
+  public StoredFile verify(FileRef ref) {
+    checked.remove(ref.getName());
+    scattered.computeIfPresent(ref.getName(), (_, old) -> old.untouched() ? old : null);
+    StoredFile file = map(ref, false);
     Optional<String> damage = file.damage();
     if (damage.isPresent()) {
       String message = "File " + path(ref.getName()) + " is damaged: " + damage.get() + ".";
@@ -146,6 +171,7 @@ public final class FileStore {
       throw new UncheckedIOException(e);
     }
     checked.remove(name);
+    scattered.remove(name);
   }
 
   public Path path(String name) {

@@ -8,12 +8,12 @@ import static org.seqshard.store.FileFormat.LONG;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.FileRef;
@@ -26,33 +26,51 @@ import org.seqshard.wire.FileRef;
  * are the writer's positions. A check that fails throws UNAVAILABLE.
  */
 public final class StoredFile {
-  private final FileRef ref;
-  private final File file;
-  private final long modifiedMillis;
-  private final MemorySegment whole;
+  /** What the views of one opening share. */
+  private record Source(
+      FileRef ref,
+      File file,
+      long modifiedMillis,
+      MemorySegment whole,
+      AtomicBoolean foundDamaged,
+      Runnable onDamage) {}
+
+  private final Source source;
+  private final MemorySegment mapping;
   private final MemorySegment body;
   private final MemorySegment checksums;
-  private final Runnable onDamage;
-  private volatile boolean foundDamaged;
 
-  StoredFile(FileRef ref, Path path, Runnable onDamage) throws IOException {
-    this.ref = ref;
-    this.file = path.toFile();
-    this.modifiedMillis = file.lastModified();
-    this.onDamage = onDamage;
+  /** Scattered reads of the body get a mapping of their own, which does not read ahead. */
+  static StoredFile map(FileRef ref, Path path, boolean scattered, Runnable onDamage)
+      throws IOException {
+    File file = path.toFile();
+    long modifiedMillis = file.lastModified();
     try (var channel = FileChannel.open(path)) {
-      this.whole = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      MemorySegment whole = Mappings.readingAhead(channel);
+      return new StoredFile(
+          new Source(ref, file, modifiedMillis, whole, new AtomicBoolean(), onDamage),
+          scattered ? Mappings.pageByPage(channel) : whole);
     }
+  }
+
+  private StoredFile(Source source, MemorySegment mapping) {
+    this.source = source;
+    this.mapping = mapping;
     // A file too short for its frame gets an empty body, and fails in damage().
-    long start = Math.min(HEADER_BYTES, whole.byteSize());
-    long framed = Math.max(0, whole.byteSize() - HEADER_BYTES - FOOTER_BYTES);
+    long start = Math.min(HEADER_BYTES, mapping.byteSize());
+    long framed = Math.max(0, mapping.byteSize() - HEADER_BYTES - FOOTER_BYTES);
     long blocks = Math.ceilDiv(framed, BLOCK_BYTES + Integer.BYTES);
-    this.body = whole.asSlice(start, Math.max(0, framed - blocks * Integer.BYTES));
-    this.checksums = whole.asSlice(start + body.byteSize(), framed - body.byteSize());
+    this.body = mapping.asSlice(start, Math.max(0, framed - blocks * Integer.BYTES));
+    this.checksums = mapping.asSlice(start + body.byteSize(), framed - body.byteSize());
   }
 
   public FileRef ref() {
-    return ref;
+    return source.ref;
+  }
+
+  /** The same file, for a reader that goes through much of it in order. */
+  public StoredFile readingAhead() {
+    return new StoredFile(source, source.whole);
   }
 
   /** How many bytes the writer wrote. */
@@ -120,7 +138,7 @@ public final class StoredFile {
 
   /** The file with its frame, unchecked: whoever receives a copy verifies it. */
   public MemorySegment whole() {
-    return whole;
+    return source.whole;
   }
 
   /**
@@ -128,35 +146,44 @@ public final class StoredFile {
    * system call.
    */
   public boolean untouched() {
-    return !foundDamaged && file.lastModified() == modifiedMillis;
+    return !source.foundDamaged.get() && source.file.lastModified() == source.modifiedMillis;
   }
 
   /** Notes that the file is damaged, so that it gets replaced, and returns the error to throw. */
   public SeqshardException damaged(String how) {
-    foundDamaged = true;
-    onDamage.run();
+    source.foundDamaged.set(true);
+    source.onDamage.run();
     return new SeqshardException(
-        ErrorCode.UNAVAILABLE, "File " + file + " is damaged: " + how + ".");
+        ErrorCode.UNAVAILABLE, "File " + source.file + " is damaged: " + how + ".");
   }
 
   /** Reads the whole file, and says what is wrong with it, if anything. */
   Optional<String> damage() {
-    long size = whole.byteSize();
-    if (size != ref.getBytes()) {
-      return Optional.of("expected %d bytes, found %d".formatted(ref.getBytes(), size));
+    return frameDamage().or(this::contentDamage);
+  }
+
+  /** What is wrong with the size or the header, if anything. Reads one page. */
+  Optional<String> frameDamage() {
+    long size = mapping.byteSize();
+    if (size != ref().getBytes()) {
+      return Optional.of("expected %d bytes, found %d".formatted(ref().getBytes(), size));
     }
-    int expected = whole.get(INT, size - FOOTER_BYTES);
-    int actual = FileFormat.checksum(whole.asSlice(0, size - FOOTER_BYTES));
-    if (expected != actual) {
-      return Optional.of("expected checksum %08x, found %08x".formatted(expected, actual));
-    }
-    if (whole.get(LONG, 0) != FileFormat.MAGIC || whole.get(INT, 8) != ref.getKindValue()) {
-      return Optional.of("expected a file of kind " + ref.getKind());
+    if (mapping.get(LONG, 0) != FileFormat.MAGIC || mapping.get(INT, 8) != ref().getKindValue()) {
+      return Optional.of("expected a file of kind " + ref().getKind());
     }
     return Optional.empty();
   }
 
+  private Optional<String> contentDamage() {
+    long footer = whole().byteSize() - FOOTER_BYTES;
+    int expected = whole().get(INT, footer);
+    int actual = FileFormat.checksum(whole().asSlice(0, footer));
+    return expected == actual
+        ? Optional.empty()
+        : Optional.of("expected checksum %08x, found %08x".formatted(expected, actual));
+  }
+
   int formatVersion() {
-    return whole.get(INT, 12);
+    return mapping.get(INT, 12);
   }
 }

@@ -11,9 +11,12 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +66,7 @@ class FileStoreTest {
     var error = assertThrows(SeqshardException.class, () -> store.open(ref));
 
     assertTrue(error.getMessage().contains("has format 99"), error.getMessage());
+    assertThrows(SeqshardException.class, () -> store.openScattered(ref));
     assertTrue(store.has(ref.getName()));
   }
 
@@ -133,6 +137,64 @@ class FileStoreTest {
     var error = assertThrows(SeqshardException.class, () -> file.readLong(761));
     assertEquals(ErrorCode.UNAVAILABLE, error.code());
     assertFalse(store.holds(ref));
+    assertFalse(store.has(ref.getName()));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyScatteredReadsGoWithoutReadAhead() throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+
+    StoredFile scattered = store.openScattered(ref);
+
+    assertArrayEquals(content(), scattered.readAll().toArray(FileFormat.BYTE));
+    assertFalse(readsAhead(scattered.readAll()));
+    assertTrue(readsAhead(scattered.readingAhead().readAll()));
+    assertTrue(readsAhead(scattered.whole()));
+    assertTrue(readsAhead(store.open(ref).readAll()));
+  }
+
+  /** The kernel marks a mapping that is read at random with the flag "rr". */
+  private static boolean readsAhead(MemorySegment firstPage) throws IOException {
+    String start = Long.toHexString(firstPage.address() & -4096) + "-";
+    return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+        .dropWhile(line -> !line.startsWith(start))
+        .filter(line -> line.startsWith("VmFlags:"))
+        .map(flags -> !flags.contains(" rr"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void queryNeedsNoWholeCheckUntilItMeetsDamage() {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    BitRot.flip(store.path(ref.getName()), (FileFormat.HEADER_BYTES + 1000) * 8L);
+
+    StoredFile file = store.openScattered(ref);
+
+    file.check(1024, 5000);
+    assertThrows(SeqshardException.class, () -> file.readingAhead().readLong(1000));
+    assertFalse(file.untouched());
+    assertThrows(SeqshardException.class, () -> store.openScattered(ref));
+    assertFalse(store.has(ref.getName()));
+
+    write(store);
+    assertArrayEquals(content(), store.openScattered(ref).readAll().toArray(FileFormat.BYTE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 150_000})
+  void queryIsRefusedAFileThatWasCutShort(int bytes) throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    Path path = store.path(ref.getName());
+    Files.write(path, Arrays.copyOf(Files.readAllBytes(path), bytes));
+
+    var error = assertThrows(SeqshardException.class, () -> store.openScattered(ref));
+
+    assertEquals(ErrorCode.UNAVAILABLE, error.code());
     assertFalse(store.has(ref.getName()));
   }
 
