@@ -48,7 +48,7 @@ public final class Replies {
   private void finish(Supplier<ShardReply> work) {
     try {
       cancellation.check();
-      out.accept(answer().setReply(work.get()).setEnd(true).build());
+      end(work.get());
     } catch (SeqshardException e) {
       fail(e.code(), e.getMessage());
     } catch (RuntimeException | Error e) {
@@ -56,6 +56,10 @@ public final class Replies {
       LOG.error("A read failed", e);
       fail(ErrorCode.INTERNAL, "A node failed to read a range: " + e);
     }
+  }
+
+  void end(ShardReply reply) {
+    out.accept(answer().setReply(reply).setEnd(true).build());
   }
 
   private void fail(ErrorCode code, String message) {
