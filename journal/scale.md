@@ -109,10 +109,30 @@ taken for comparison had 214 and 2,298, itself far more than the hundred that we
 
 The rule "pass over a suspect replica" is safe with three replicas. With 240, a handshake that outlasts
 the patience makes its node suspect, which starts a handshake with the next, and so on, all on the one
-network thread that must also read the answers. Since `13de73d`, a replica that is still being connected
-to keeps its place among a gateway's three. A unit test covers that. It has not run on a large cluster,
-and it does not slow the reconnection of links that were given up, which may be the larger share of
-those 9,138.
+network thread that must also read the answers.
+
+### Stuck gateways
+
+| option | judged |
+| --- | --- |
+| A replica that is being connected to keeps its place among a gateway's three (`13de73d`) | It stops one range from drawing a chain of handshakes, but not the reconnection of links that were given up, which may have been most of the 9,138. Removed again. |
+| Handshakes on another thread than answers | One core does both anyway. Not built. |
+| Connect to all regular peers before reporting ready | It helps only at the start, and placement changes later. Not built. |
+| **Three rules together** (`c13148d`) | Below. |
+
+1. A gateway has at most eight handshakes under way, four of them ahead of need. A node that stays
+   silent for a second gives up its place, or a few dead ones would hold them all.
+2. A connected replica is preferred until it is 200 ms behind.
+3. Time in which the gateway's own network threads did not run is no evidence against another node. A
+   timer on those threads measures it.
+
+The test for the third rule found a plain bug. A link given up after 2 s of silence counted as a
+*refusal*, so a range was declared lost after 2 s where the manual promised 5. That may also be what
+failed one query of a starved node in [the second check](fault-findings.md).
+
+On 100 machines with 8,000 samples, traffic straight after the load and with no ramp then failed none
+of 62,525 censuses, where the same start had failed 93 of 12,000. A node had about 99 connections each
+way and had opened 525 in all, loads included.
 
 ## Files larger than memory
 
