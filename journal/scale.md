@@ -139,8 +139,14 @@ way and had opened 525 in all, loads included.
 A process took all but 500 MB of each node's memory. Throughput fell to about 20 answers a second. The
 disks' read-ahead was 2.5 to 8 MB, which a page fault in a mapped file reads whole. With 8 kB the
 cluster reached 340 a second, though from a cold start whose first half-minute failed altogether,
-probably because a file is read whole at first use. Advising the kernel that a mapping is read at random, with a
-second mapping for merges, would make that the default. It is not built.
+probably because a file is read whole at first use.
+
+Asking operators to set the read-ahead would slow merges and copies, and is no default. Since `321043f`
+a file has two mappings, which share their cached pages. Queries use one that is advised as random, and
+check only the blocks that they read. Merges, sweeps and copies use the other. The same trial, with the
+disks' read-ahead left alone, then held 1,600 a second at a p99 under 75 ms. That is not all the
+advice's doing: the files were a fifth smaller, the machines were faster that day, and their hosts may
+have cached the disks.
 
 ## What to try next, in order
 

@@ -22,4 +22,4 @@ Such a node answers pings and `/health`, so no one gives up on it. Every build t
 | a time limit on each call | A build may rightly take an hour. Not built. |
 | **end the process** | One step, after which all is as after a kill. It needs a supervisor or an operator to start the node again, and a stall of storage that all nodes share ends them all. |
 
-The probe overwrites one byte and syncs no metadata, so it should not queue behind a merge's unwritten data. The limit is 30 ticks of a timer, so a paused process does not trip it. In the harness, with a frozen file system under a follower and under the leader, each node ended, and no change and no query to another node failed.
+The probe overwrites one byte and syncs no metadata, so it should not queue behind a merge's unwritten data. The limit is 30 ticks of a timer, so a paused process does not trip it. A hung *read* of a mapped file defeats it: the reading thread never reaches a safepoint, so the whole JVM stands still at the next collection, and acts as a paused node. The independent check showed that with a stopped FUSE mount. In the harness, with a frozen file system under a follower and under the leader, each node ended, and no change and no query to another node failed.
