@@ -93,9 +93,28 @@ Three nodes and the client on four cores of a shared machine answered 800 census
 | `510f7b8` | 399, 322, 326 | 2.4 | 10.7 |
 | `ea2d613` | 352, 360, 346 | 2.4 | 8.6 |
 
-That is short of 500. The index is a tenth of the last row. The next thing to try is to run short shard requests on the thread that received them, which saves two wake-ups a call.
+That is short of 500. The index is a tenth of the last row.
 
 The first query at a new version builds its tables of samples and tags: 11 to 28 ms for 9,000 samples, once on each node for each batch. That is too rare to reach the 99th percentile, and was left.
+
+## Short reads on the thread that received them
+
+Handing a read to a shard thread and back costs two wake-ups, so `44a69cb` tried short reads on the network thread. A try was dropped after 1 ms, all tries had half of the time at most, and only four ran at once. A second variant also read the gateway's own ranges on the query's thread. **Both were taken out again.**
+
+Three nodes, pinned to a core each of a shared machine, held 1,000 genomes of 5 Mb. Each cell has three runs, in rotating order. For the last four rows one node's files lay on a FUSE file system that delayed its reads, and the clients used all three nodes.
+
+| | Shard threads (kept) | `44a69cb` | Own ranges too |
+| --- | --- | --- | --- |
+| 800 censuses a second: nodes' CPU µs for one, compilers left out | 885, 946, 726 | 855, 820, 723 | 905, 987, 774 |
+| … p99, ms | 8.1, 7.4, 5.4 | 10.6, 5.5, 5.0 | 7.3, 6.9, 4.9 |
+| 200 a second, reads of 1 ms, pages dropped twice a second: p99, ms | 32, 35, 42 | 28, 41, 34 | 34, 41, 42 |
+| … longest wait at that node's peer port, ms | 7, 14, 8 | 6, 18, 23 | 8, 21, 11 |
+| 200 a second for 10 s, reads hanging for 6 s: p99, ms | 57, 53, 151 | **5,845, 1,378**, 151 | 35, 33, **5,796** |
+| … slowest census, ms | 360, 363, 339 | **6,091, 1,651**, 333 | **6,058, 6,083, 6,103** |
+
+The machine drifted by more than the builds differ. So one build also switched between the three ways every 2 s, for 15 rounds. `44a69cb` took a median 0.98 of the CPU of its round's first way and won 9 rounds; the second variant took 1.02 and won 7. The p99s were 5.6, 4.6 and 4.3 ms. We had expected a tenth of the CPU, and any gain was too small to see. With three nodes most seeks are local, so a large cluster might gain more.
+
+The harm is plain. No time limit can end a page fault. A network thread that waits in one cannot hear the other replicas, and a query's thread cannot ask them. The node still passes its health check, so its clients stay with it until a collection stops the whole JVM, or the disk answers. A shard thread that hangs leaves the gateway free to ask another replica. A slow disk did no harm, probably because gateways soon avoid its node.
 
 ## Still weak
 

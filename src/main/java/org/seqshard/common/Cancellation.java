@@ -5,10 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells running work that nobody waits for it any more. Thread-safe. */
 public final class Cancellation {
+  private static final int STRETCH_CHECKS = 1 << 14;
+
   private final CompletableFuture<SeqshardException> reason = new CompletableFuture<>();
 
   private @Nullable Runnable everyStretch;
-  private int stretchChecks;
   private int checks;
 
   /** Stops the work with this error. The first call wins. */
@@ -25,17 +26,16 @@ public final class Cancellation {
     if (reason.isDone()) {
       throw reason.join();
     }
-    if (everyStretch != null && ++checks >= stretchChecks) {
-      checks = 0;
+    if (everyStretch != null && ++checks % STRETCH_CHECKS == 0) {
       everyStretch.run();
     }
   }
 
   /**
-   * Has work that one thread does run the action, which may block or throw, every so many checks.
+   * Has work that one thread does run the action after each stretch of checks, which is about a
+   * millisecond of a loop over rows. The action may block or throw.
    */
-  public void afterEvery(int checks, Runnable action) {
-    stretchChecks = checks;
+  public void afterEachStretch(Runnable action) {
     everyStretch = action;
   }
 

@@ -5,6 +5,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.shard.ShardService;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardReply;
 import org.seqshard.wire.ShardRequest;
@@ -19,9 +20,6 @@ final class Call {
   record Replied(Call call, ShardReply reply) implements Event {}
 
   record Ended(Call call, @Nullable SeqshardException error) implements Event {}
-
-  /** Only a call this light says how busy its node is; a heavier one's estimate is too rough. */
-  private static final long LIGHT_NANOS = 4_000_000;
 
   private final NodeLink node;
   private final List<Need> needs;
@@ -50,7 +48,8 @@ final class Call {
       request.addRanges(need.rest());
     }
     workNanos = work.getRangeNanos() * needs.size();
-    timed = !relayed && workNanos < LIGHT_NANOS && !errand.streams();
+    // Only a light call says how busy its node is; a heavy one's estimate is too rough.
+    timed = !relayed && workNanos <= ShardService.HEAVY_NANOS && !errand.streams();
     number = pipe.start(this, request.build());
   }
 

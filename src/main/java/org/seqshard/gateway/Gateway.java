@@ -128,9 +128,6 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                node,
-                shared,
-                () -> catalog.isUp(node),
-                node.equals(self) ? ownShard::readOnOtherThreads : null));
+                node, shared, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
   }
 }

@@ -28,18 +28,6 @@ final class OpenRanges {
     this.store = store;
   }
 
-  /** The ranges that need no opening, which reads their files whole. */
-  List<Target> alreadyOpen(List<RangeRead> reads) {
-    List<Target> targets = new ArrayList<>(reads.size());
-    for (RangeRead read : reads) {
-      OpenRange range = bySet.getIfPresent(read.getFileSet());
-      if (range != null) {
-        targets.add(new Target(read, range));
-      }
-    }
-    return targets;
-  }
-
   /** The ranges that can be read here. The others are noted in the reply. */
   List<Target> open(List<RangeRead> reads, ShardReply.Builder leftOut) {
     List<Target> targets = new ArrayList<>(reads.size());

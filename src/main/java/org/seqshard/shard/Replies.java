@@ -48,7 +48,7 @@ public final class Replies {
   private void finish(Supplier<ShardReply> work) {
     try {
       cancellation.check();
-      end(work.get());
+      out.accept(answer().setReply(work.get()).setEnd(true).build());
     } catch (SeqshardException e) {
       fail(e.code(), e.getMessage());
     } catch (RuntimeException | Error e) {
@@ -56,10 +56,6 @@ public final class Replies {
       LOG.error("A read failed", e);
       fail(ErrorCode.INTERNAL, "A node failed to read a range: " + e);
     }
-  }
-
-  void end(ShardReply reply) {
-    out.accept(answer().setReply(reply).setEnd(true).build());
   }
 
   private void fail(ErrorCode code, String message) {

@@ -6,7 +6,6 @@ import io.grpc.stub.StreamObserver;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
@@ -14,7 +13,6 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
@@ -33,15 +31,11 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   /** A request expected to take longer than this takes turns with others like it. */
   public static final long HEAVY_NANOS = 4_000_000;
 
-  /** A larger request takes long to prepare, whatever its ranges hold. */
-  private static final int MAX_QUICK_BYTES = 32 << 10;
-
   /** A listing keeps its thread while its client stalls, so listings may take only half of them. */
   private final Semaphore streams = new Semaphore(MAX_REQUESTS / 2);
 
   private final OpenRanges ranges;
   private final HeavyLane heavyLane = new HeavyLane();
-  private final QuickReads quickReads = new QuickReads(System::nanoTime);
   private final Map<Integer, LongAdder> busyNanos = new ConcurrentHashMap<>();
 
   /** Platform threads, which the system preempts: a long read cannot hold up a short one. */
@@ -68,37 +62,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   @Override
   public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
     return new Conversation(
-        answers,
-        (request, replies) ->
-            readQuickly(request).ifPresentOrElse(replies::end, () -> handOver(request, replies)));
-  }
-
-  /** For the node's own gateway, which tries {@link #readQuickly} itself, outside its locks. */
-  public StreamObserver<ShardAsk> readOnOtherThreads(StreamObserver<ShardAnswer> answers) {
-    return new Conversation(answers, this::handOver);
-  }
-
-  /** The whole reply, if this thread can make it in a moment. */
-  public Optional<ShardReply> readQuickly(ShardRequest request) {
-    if (isListing(request)
-        || request.hasLocate()
-        || request.getRangeNanos() * request.getRangesCount() > QuickReads.LONGEST_NANOS / 2
-        || request.getSerializedSize() > MAX_QUICK_BYTES) {
-      return Optional.empty();
-    }
-    Foreground.seen();
-    List<Target> targets = ranges.alreadyOpen(request.getRangesList());
-    return targets.isEmpty() || targets.size() < request.getRangesCount()
-        ? Optional.empty()
-        : quickReads.attempt(cancellation -> answer(request, targets, cancellation));
-  }
-
-  private static boolean isListing(ShardRequest request) {
-    return request.hasScan() && !request.getScan().getCombine();
-  }
-
-  private void handOver(ShardRequest request, Replies replies) {
-    replies.serve(threads, () -> read(request, replies));
+        answers, (request, replies) -> replies.serve(threads, () -> read(request, replies)));
   }
 
   private ShardReply read(ShardRequest request, Replies replies) {
@@ -112,11 +76,13 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
       return ShardReply.getDefaultInstance();
     }
     try {
-      if (isListing(request)) {
+      if (request.hasScan() && !request.getScan().getCombine()) {
         stream(request, targets, replies);
         return ShardReply.getDefaultInstance();
       }
-      return answer(request, targets, replies.cancellation());
+      ShardReply.Builder reply = answer(request, targets, replies);
+      targets.forEach(target -> reply.addRanges(target.read().getRange()));
+      return reply.build();
     } catch (RuntimeException | Error e) {
       // A damaged file must be opened again once it has been replaced.
       ranges.requireIntact(targets);
@@ -141,22 +107,15 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     }
   }
 
-  private ShardReply answer(ShardRequest request, List<Target> targets, Cancellation cancellation) {
-    ShardReply.Builder reply = work(request, targets, cancellation);
-    targets.forEach(target -> reply.addRanges(target.read().getRange()));
-    return reply.build();
-  }
-
-  private ShardReply.Builder work(
-      ShardRequest request, List<Target> targets, Cancellation cancellation) {
+  private ShardReply.Builder answer(ShardRequest request, List<Target> targets, Replies replies) {
     return switch (request.getWorkCase()) {
       case SEEK -> {
-        var seeker = new Seeker(request.getSeek(), targets.size(), cancellation);
+        var seeker = new Seeker(request.getSeek(), targets.size(), replies.cancellation());
         run(request, targets, seeker::seek);
         yield seeker.answer();
       }
       case SCAN -> {
-        var scanner = new BinScanner(request.getScan(), cancellation);
+        var scanner = new BinScanner(request.getScan(), replies.cancellation());
         var totals = new Totals(request.getScan().getScan());
         run(request, targets, some -> scanner.scan(some, totals::add));
         yield totals.answer();
