@@ -26,6 +26,9 @@ final class CellTable {
 
   private final int widest;
 
+  /** The first, second and so on of every code's snippets, as far as they are padded. */
+  private final long[][] padded;
+
   private CellTable(List<? extends @Nullable Object> values, Style style) {
     var all = new LongArrayList(values.size() + 2);
     starts = new int[values.size() + 2];
@@ -39,6 +42,12 @@ final class CellTable {
     }
     snippets = all.buffer;
     widest = most;
+    padded = new long[Math.min(widest, NARROW)][values.size() + 1];
+    for (int n = 0; n < padded.length; n++) {
+      for (int code = -1; code < values.size(); code++) {
+        padded[n][code + 1] = snippet(code, n);
+      }
+    }
   }
 
   /** Enough snippets for any of some codes. */
@@ -53,9 +62,23 @@ final class CellTable {
     return width;
   }
 
+  /** Puts the nth snippet of some codes' cells, from an index on and a stride apart. */
+  void put(int[] codes, int from, int to, int n, long[] target, int first, int stride) {
+    if (n < padded.length) {
+      long[] nth = padded[n];
+      for (int row = from, at = first; row < to; row++, at += stride) {
+        target[at] = nth[codes[row] + 1];
+      }
+    } else {
+      for (int row = from, at = first; row < to; row++, at += stride) {
+        target[at] = snippet(codes[row], n);
+      }
+    }
+  }
+
   /** A cell's nth snippet; an empty one past its end. */
-  long snippet(int code, int n) {
+  private long snippet(int code, int n) {
     int at = starts[code + 1] + n;
-    return n == 0 || at < starts[code + 2] ? snippets[at] : 0;
+    return at < starts[code + 2] ? snippets[at] : 0;
   }
 }

@@ -53,9 +53,7 @@ sealed interface Cells {
     @Override
     public void put(long[] snippets, int first, int stride) {
       for (int n = 0; n < width; n++) {
-        for (int row = from, at = first + n; row < to; row++, at += stride) {
-          snippets[at] = table.snippet(codes[row], n);
-        }
+        table.put(codes, from, to, n, snippets, first + n, stride);
       }
     }
   }

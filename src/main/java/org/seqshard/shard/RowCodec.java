@@ -1,10 +1,6 @@
 package org.seqshard.shard;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-
 import com.carrotsearch.hppc.IntIntHashMap;
-import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,17 +38,14 @@ public final class RowCodec {
     for (PackedColumn column : packed.getColumnsList()) {
       columns.add(
           switch (column.getKindCase()) {
-            case NUMBERS -> new Column.Longs(unpack(column.getNumbers(), rows));
-            case CODES ->
-                Column.Coded.of(
-                    unpack(column.getCodes(), rows), rows, new TextTable(column.getTextsList()));
+            case NUMBERS -> unpackNumbers(Offsets.of(column.getNumbers()), rows);
+            case CODES -> unpackCoded(Offsets.of(column.getCodes()), rows, column.getTextsList());
             case KIND_NOT_SET -> unpackBoxed(column.getValuesList());
           });
     }
     return new RowBatch(rows, columns);
   }
 
-  /** Fixed-width offsets from the least value: unlike varints, they cost about a nanosecond. */
   private static PackedNumbers pack(long[] values, int rows) {
     long min = rows == 0 ? 0 : values[0];
     long max = min;
@@ -60,50 +53,47 @@ public final class RowCodec {
       min = Math.min(min, values[row]);
       max = Math.max(max, values[row]);
     }
-    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
-    var bytes = ByteBuffer.allocate(rows * width + Long.BYTES).order(LITTLE_ENDIAN);
+    var numbers = Offsets.between(min, max, rows);
     for (int row = 0; row < rows; row++) {
-      bytes.putLong(row * width, values[row] - min);
+      numbers.put(row, values[row]);
     }
-    return PackedNumbers.newBuilder()
-        .setMin(min)
-        .setWidth(width)
-        .setOffsets(UnsafeByteOperations.unsafeWrap(bytes.array()))
-        .build();
+    return numbers.packed();
   }
 
-  private static long[] unpack(PackedNumbers numbers, int rows) {
-    ByteBuffer bytes = numbers.getOffsets().asReadOnlyByteBuffer().slice().order(LITTLE_ENDIAN);
-    int width = numbers.getWidth();
-    long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
-    long min = numbers.getMin();
+  private static Column unpackNumbers(Offsets numbers, int rows) {
     long[] values = new long[rows];
     for (int row = 0; row < rows; row++) {
-      values[row] = min + (bytes.getLong(row * width) & mask);
+      values[row] = numbers.get(row);
     }
-    return values;
+    return new Column.Longs(values);
   }
 
   /** Sends only the texts that the batch uses, since its table may be a whole file's. */
   private static PackedColumn.Builder pack(Column.Coded column, int rows) {
     var packed = PackedColumn.newBuilder();
     var sent = new IntIntHashMap();
-    long[] codes = new long[rows];
-    int previous = -1;
-    int previousSent = -1;
-    for (int row = 0; row < rows; row++) {
-      int code = column.codes()[row];
-      if (code != previous) {
-        previous = code;
-        previousSent = code < 0 ? -1 : sent.getOrDefault(code, sent.size());
-        if (previousSent == sent.size()) {
-          sent.put(code, previousSent);
-          packed.addTexts(column.table().text(code));
-        }
+    var places = Offsets.between(-1, Math.min(rows, column.table().texts().size()) - 1, rows);
+    int[] codes = column.codes();
+    for (int row = 0; row < rows; ) {
+      int code = codes[row];
+      int place = code < 0 ? -1 : sent.getOrDefault(code, sent.size());
+      if (place == sent.size()) {
+        sent.put(code, place);
+        packed.addTexts(column.table().text(code));
       }
-      codes[row] = previousSent;
+      do {
+        places.put(row++, place);
+      } while (row < rows && codes[row] == code);
     }
-    return packed.setCodes(pack(codes, rows));
+    return packed.setCodes(places.packed());
+  }
+
+  private static Column unpackCoded(Offsets places, int rows, List<String> texts) {
+    int[] codes = new int[rows];
+    for (int row = 0; row < rows; row++) {
+      codes[row] = (int) places.get(row);
+    }
+    return new Column.Coded(codes, new TextTable(texts));
   }
 
   private static PackedColumn.Builder packBoxed(Column column, int rows) {
