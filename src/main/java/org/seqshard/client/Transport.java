@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ final class Transport implements AutoCloseable {
   private final HttpClient http;
   private final SilenceWatch silence;
   private final String authorization;
+  private final Executor workers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("client-", 0).factory());
+
+  /** Whether any call has had a body that is read from a stream, which may block. */
+  private volatile boolean uploaded;
 
   private record Failure(@Nullable Map<String, Object> error) {}
 
@@ -35,9 +42,22 @@ final class Transport implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(5))
             .sslContext(trust)
+            .executor(this::execute)
             .build();
     this.silence = new SilenceWatch(http);
     this.authorization = "Bearer " + token;
+  }
+
+  /**
+   * The JDK's selector thread would wake a worker for every buffer of a reply, only to have it
+   * queued for the reader. Other threads' tasks may look up a name, and so are handed over.
+   */
+  private void execute(Runnable task) {
+    if (!uploaded && Thread.currentThread().getName().endsWith("SelectorManager")) {
+      task.run();
+    } else {
+      workers.execute(task);
+    }
   }
 
   Answer send(URI node, Call call, Duration patience) {
@@ -52,6 +72,9 @@ final class Transport implements AutoCloseable {
   }
 
   private HttpResponse<InputStream> awaitHeaders(URI node, Call call, Duration patience) {
+    if (call.body().contentLength() < 0) {
+      uploaded = true;
+    }
     // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
     // a 100 that is over 5 s late for the reply itself, whose body then never ends.
     var request =
