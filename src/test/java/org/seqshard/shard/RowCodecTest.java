@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.table.Column;
@@ -30,6 +31,19 @@ class RowCodecTest {
                     new TextTable(List.of("", "a\tb", "α", "x"))),
                 new Column.Boxed(random.ints(100, 0, 5).mapToObj(i -> boxed[i]).toArray())));
 
+    assertArrives(sent);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 255, 256, 257, 65_536})
+  void nullAndEveryTextOfATableKeepTheirOwnCodes(int texts) throws InvalidProtocolBufferException {
+    var table = new TextTable(IntStream.range(0, texts).mapToObj(Integer::toString).toList());
+    int[] codes = IntStream.range(-1, texts).toArray();
+
+    assertArrives(new RowBatch(codes.length, List.of(new Column.Coded(codes, table))));
+  }
+
+  private static void assertArrives(RowBatch sent) throws InvalidProtocolBufferException {
     RowBatch arrived = RowCodec.unpack(PackedRows.parseFrom(RowCodec.pack(sent).toByteArray()));
 
     assertEquals(sent.rows(), arrived.rows());
