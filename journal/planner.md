@@ -6,7 +6,7 @@ A census must reach the shards whole, and all other SQL must still be right, wit
 
 ## What was chosen
 
-Calcite parses, validates and decorrelates. A fixed sequence of small rewrites then moves work into scans, and Calcite's generated operators run the rest. There is no search by cost: work in a scan is spread over the shards and moves fewer rows, and the one choice that depends on the data, seek or scan, is the gateway's.
+Calcite parses and validates. A fixed sequence of small rewrites then turns subqueries into joins ([why not Calcite's](second-reading.md#against-postgresql)) and moves work into scans, and Calcite's generated operators run the rest. There is no search by cost: work in a scan is spread over the shards and moves fewer rows, and the one choice that depends on the data, seek or scan, is the gateway's.
 
 Four ideas kept the scan's protocol small.
 

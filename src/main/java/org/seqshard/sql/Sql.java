@@ -84,9 +84,12 @@ public final class Sql {
   Plan plan(Shape shape) {
     try {
       return plans.get(shape.form(), _ -> Plan.of(shape, mode == Mode.CLUSTER));
-    } catch (SeqshardException e) {
-      throw e;
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      for (Throwable link : Throwables.getCausalChain(e)) {
+        if (link instanceof SeqshardException known) {
+          throw known;
+        }
+      }
       Throwable cause = Throwables.getRootCause(e);
       String detail = cause.toString().lines().findFirst().orElse("");
       throw cause instanceof StackOverflowError || detail.contains("64 KB")

@@ -100,6 +100,27 @@ class KnownAnswersTest {
           SELECT strand, count(*) FROM regions GROUP BY ROLLUP(strand) HAVING strand = '-' => - 1
           SELECT s.sample, t.* FROM samples s, LATERAL (SELECT strand, count(*) FROM regions r WHERE r.sample = s.sample AND name = 'g1' GROUP BY ROLLUP(strand)) t => A + 1; A null 1; B null 0
           SELECT name FROM regions WHERE name ILIKE 'G%' ORDER BY score DESC LIMIT 1 OFFSET 1 => g2
+          SELECT bases / 4::float, -bases::text::bigint, 1 + 7 / 2 :: double precision FROM samples WHERE bases = '30'::bigint => 7.5 -30 4.5
+          SELECT CAST(score / 4 AS DECIMAL), CAST(score / 3 AS DECIMAL(5, 2)), CAST(score - 2 AS TEXT), CAST(score / 1.1 AS INTEGER) FROM regions WHERE name = 'g2' => 0.5 0.67 0.0 1
+          SELECT count(*) FROM regions WHERE CAST(name AS VARCHAR(1)) = 'g' => 3
+          SELECT * FROM (VALUES 1, 2.5) AS t(x) => 1.0; 2.5
+          SELECT sample, sum(chrom_end) AS chrom_end FROM regions GROUP BY sample ORDER BY sum(chrom_end) LIMIT 1 => B 4
+          SELECT sample, avg(count(*)) OVER (ORDER BY sample ROWS BETWEEN 1 PRECEDING AND 1 PRECEDING) FROM regions GROUP BY sample => A null; B 3.0
+          SELECT name FROM regions WHERE (sample, chrom_start) IN (('A', 1), ('B', 1)) OR (name, score) = ('g3', 3) => g2; g3
+          SELECT sample, strand, (SELECT max(chrom_end) FROM regions b WHERE b.strand = a.strand AND b.sample = a.sample) FROM regions a GROUP BY strand, sample => A + 30; A - 9; B . 4
+          SELECT strand FROM regions a GROUP BY strand, sample HAVING EXISTS (SELECT 1 FROM regions b WHERE b.strand <> a.strand AND b.sample = a.sample) => +; -
+          SELECT name, score NOT IN (SELECT max(b.score) FROM regions b WHERE b.name < a.name) FROM regions a => g1 null; g2 true; g3 true; null null
+          SELECT name, 2 IN (SELECT score FROM regions b WHERE b.chrom_start <= a.chrom_start), 1 < ALL (SELECT score FROM regions b WHERE b.chrom_start > a.chrom_start), score <> ANY (SELECT score FROM regions b WHERE b.strand = a.strand) FROM regions a => g1 null true true; g2 true true false; g3 true true true; null null true null
+          SELECT count(*) FROM (SELECT DISTINCT 1 FROM regions a WHERE EXISTS (SELECT DISTINCT 1 FROM regions b WHERE b.name < a.name AND b.score > 9)) => 0
+          SELECT name FROM regions a WHERE NOT EXISTS (SELECT 1 FROM regions b WHERE b.score = a.score AND b.score IN (SELECT contigs FROM samples)) => g2; g3; null
+          SELECT name, (SELECT b.chrom_end FROM regions b WHERE b.strand = a.strand) FROM regions a WHERE name = 'g2' => g2 9
+          SELECT sample, (WITH own AS (SELECT * FROM regions r WHERE r.sample = s.sample) SELECT count(*) FROM own a JOIN own b ON a.strand = b.strand) FROM samples s => A 5; B 1
+          SELECT s.sample, t.name FROM samples s LEFT JOIN LATERAL (SELECT name FROM regions r WHERE r.chrom_end < s.bases - 6 ORDER BY chrom_end DESC LIMIT 2) t ON TRUE => A g1; A g2; B null
+          SELECT s.sample, t.* FROM samples s, LATERAL (SELECT name, rank() OVER (ORDER BY chrom_end) FROM regions r WHERE r.sample = s.sample EXCEPT SELECT 'g1', s.contigs + 1) t => A g2 1; A g3 3; B null 1
+          SELECT sample, (SELECT count(*) FROM (SELECT name FROM regions r WHERE r.sample = s.sample) a FULL JOIN (VALUES 'g1', 'x') b(name) ON a.name = b.name) FROM samples s => A 4; B 3
+          SELECT name, (SELECT count(*) FROM matches m WHERE motif = 'GAATTC' AND inside(m.locus, g.locus)) FROM (SELECT * FROM regions ORDER BY name LIMIT 3) g => g1 2; g2 2; g3 0
+          SELECT sample, (SELECT count(*) FROM samples o WHERE o.attributes['site'] = s.attributes['site']), (SELECT tags FROM samples o WHERE o.sample <> s.sample), EXISTS (SELECT 1 FROM UNNEST(s.tags) AS t(tag) WHERE tag <> 'lung') FROM samples s => A 1 [lung] true; B 0 [lung, it's] false
+          SELECT s.sample, r.name FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.score = (SELECT max(score) FROM regions o WHERE o.strand = r.strand) AND s.bases IN (SELECT chrom_end FROM regions) => A g2; A g3; B null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {
     List<String> expected = List.of(rows.split("; "));

@@ -76,6 +76,15 @@ class RefusalTest {
           SELECT sum(4611686018427387904) FROM regions => too large for its type
           SELECT CAST(sample AS INTEGER) FROM samples => not a number
           SELECT (SELECT sample FROM samples) => gave several rows
+          SELECT (SELECT name FROM regions r WHERE r.sample = s.sample) FROM samples s => gave several rows
+          SELECT last_value(chrom) OVER (ORDER BY score ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM regions => Use lag or lead
+          SELECT count(DISTINCT (name, chrom)) FROM regions => one by one
+          SELECT count(*) OVER (PARTITION BY (sample, chrom)) FROM regions => one by one
+          SELECT 1 FROM regions WHERE (name, chrom) <> ('G1', 'chr1') => one by one
+          SELECT sample FROM samples a FULL JOIN samples b USING (sample) JOIN samples c USING (sample) => cannot be chained
+          SELECT (SELECT (SELECT 1 FROM samples s WHERE s.sample = r.sample) FROM regions r GROUP BY ROLLUP(r.sample)) => Put the ROLLUP in a WITH
+          SELECT 1 FROM samples a LEFT JOIN samples b ON a.bases IN (SELECT chrom_end FROM regions r WHERE r.sample = b.sample) => only one of its sides
+          SELECT bases::(1) FROM samples => column 13: A type must follow
           """)
   void mistakeIsExplained(String query, String explanation) {
     for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {
@@ -91,6 +100,13 @@ class RefusalTest {
         "-- 'census\r\nSELECT *   FROM matches /* it's\n\n*/\tWHERE motif IN ('ACGT',\n 'GG''A') AND chrom = 'é' AND strnd = '+'";
 
     assertEquals(Map.of("line", 5L, "column", 31), refusal(Answers.PUSHED, query).details());
+  }
+
+  @Test
+  void constantThatFailsIsTheUsersMistakeEachTime() {
+    for (int run = 0; run < 2; run++) {
+      assertEquals(ErrorCode.BAD_QUERY, refusal(Answers.PUSHED, "SELECT 2 / 0").code());
+    }
   }
 
   static Stream<String> tooLarge() {

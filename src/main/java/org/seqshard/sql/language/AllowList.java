@@ -1,9 +1,13 @@
 package org.seqshard.sql.language;
 
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -13,6 +17,8 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
@@ -92,6 +98,12 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
       Set.of(
           "boolean", "integer", "bigint", "decimal", "double", "float", "real", "varchar", "text");
 
+  /** Elsewhere Calcite holds a row as an array, which equals no other and hides its nulls. */
+  private static final Set<SqlKind> TAKING_ROWS =
+      EnumSet.of(SqlKind.VALUES, SqlKind.ROLLUP, SqlKind.IN, SqlKind.NOT_IN, SqlKind.EQUALS);
+
+  private final Set<SqlNode> mayBeRows = Sets.newIdentityHashSet();
+
   private AllowList() {}
 
   static void check(SqlNode query) {
@@ -108,13 +120,54 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
     if (call instanceof SqlWithItem item && item.recursive.booleanValue()) {
       throw refuse(item, "WITH RECURSIVE");
     }
-    if (call instanceof SqlJoin join && !JOINS.contains(join.getJoinType())) {
-      throw refuse(join, "This kind of join");
+    if (call instanceof SqlJoin join) {
+      checkJoin(join);
     }
+    checkRows(call);
     call.getOperandList().stream()
         .filter(Objects::nonNull)
         .forEach(operand -> operand.accept(this));
     return null;
+  }
+
+  private static void checkJoin(SqlJoin join) {
+    if (!JOINS.contains(join.getJoinType())) {
+      throw refuse(join, "This kind of join");
+    }
+    // Calcite takes a shared column from the first two tables alone.
+    List<JoinType> byName = joinsByName(join);
+    if (byName.size() > 1 && byName.stream().anyMatch(JoinType::generatesNullsOnLeft)) {
+      throw new Mistake(
+          join,
+          "A RIGHT or FULL join with USING cannot be chained with another USING. Put it in a WITH.");
+    }
+  }
+
+  private static List<JoinType> joinsByName(SqlNode from) {
+    List<JoinType> types = new ArrayList<>();
+    if (from instanceof SqlJoin join) {
+      if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
+        types.add(join.getJoinType());
+      }
+      types.addAll(joinsByName(join.getLeft()));
+      types.addAll(joinsByName(join.getRight()));
+    }
+    return types;
+  }
+
+  private void checkRows(SqlCall call) {
+    if (call.getKind() == SqlKind.ROW && !mayBeRows.contains(call)) {
+      throw new Mistake(
+          call,
+          "A row such as (a, b) works only with = and IN. Name its columns one by one, as in count(DISTINCT a, b).");
+    }
+    if (call instanceof SqlSelect select && select.getGroup() != null) {
+      mayBeRows.addAll(select.getGroup());
+    } else if (call.isA(TAKING_ROWS)) {
+      for (SqlNode operand : call.getOperandList()) {
+        mayBeRows.addAll(operand instanceof SqlNodeList list ? list : List.of(operand));
+      }
+    }
   }
 
   private static void checkOperator(SqlCall call) {

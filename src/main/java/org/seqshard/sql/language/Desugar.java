@@ -3,9 +3,11 @@ package org.seqshard.sql.language;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.calcite.linq4j.Ord;
 import org.apache.calcite.sql.SqlBasicCall;
 import org.apache.calcite.sql.SqlBasicTypeNameSpec;
 import org.apache.calcite.sql.SqlCall;
@@ -20,6 +22,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -78,16 +81,31 @@ final class Desugar extends SqlShuttle {
   @Override
   public SqlNode visit(SqlLiteral literal) {
     return literal instanceof SqlNumericLiteral number && number.isExact() && !number.isInteger()
-        ? SqlLiteral.createApproxNumeric(number.toValue(), literal.getParserPosition())
+        ? real(number)
         : literal;
   }
 
-  @Override
-  public SqlNode visit(SqlDataTypeSpec type) {
-    SqlParserPos position = type.getParserPosition();
-    return type.getTypeName().toString().equals("text")
-        ? new SqlDataTypeSpec(new SqlBasicTypeNameSpec(SqlTypeName.VARCHAR, position), position)
-        : type;
+  private static SqlNode real(SqlNumericLiteral number) {
+    return SqlLiteral.createApproxNumeric(number.toValue(), number.getParserPosition());
+  }
+
+  /** Calcite cannot hold integers and doubles in one column of VALUES. */
+  private static void widenMixedColumns(SqlCall values) {
+    Set<Integer> reals = new HashSet<>();
+    for (SqlNode row : values.getOperandList()) {
+      for (Ord<SqlNode> cell : Ord.zip(((SqlCall) row).getOperandList())) {
+        if (cell.e instanceof SqlNumericLiteral number && !number.isExact()) {
+          reals.add(cell.i);
+        }
+      }
+    }
+    for (SqlNode row : values.getOperandList()) {
+      for (Ord<SqlNode> cell : Ord.zip(((SqlCall) row).getOperandList())) {
+        if (cell.e instanceof SqlNumericLiteral number && reals.contains(cell.i)) {
+          ((SqlCall) row).setOperand(cell.i, real(number));
+        }
+      }
+    }
   }
 
   @Override
@@ -109,11 +127,48 @@ final class Desugar extends SqlShuttle {
         return pam.createCall(position, sibling(column, "sequence"), call.operand(1));
       }
     }
-    if (call.getOperator().getName().equals("::")) {
-      return SqlStdOperatorTable.CAST.createCall(position, call.getOperandList());
+    if (call.getKind() == SqlKind.VALUES) {
+      widenMixedColumns(call);
+    }
+    if (call.getOperator().equals(SqlStdOperatorTable.CAST)) {
+      return cast(call.operand(0), call.operand(1), position);
+    }
+    // A shape spells x::t as x[NULL::t].
+    if (call.getKind() == SqlKind.ITEM
+        && call.operand(1) instanceof SqlCall subscript
+        && subscript.getOperator().getName().equals("::")) {
+      return cast(call.operand(0), subscript.operand(1), position);
     }
     SqlOperator operator = Operators.resolve(call.getOperator());
     return LocusCall.relatesLoci(operator) ? withStrands(operator, call) : call;
+  }
+
+  /**
+   * Calcite's DECIMAL cuts digits off, all of them if no scale is given, and a comparison forgets
+   * the length of a VARCHAR. So those become a double and plain text, rounded or cut.
+   */
+  private static SqlNode cast(SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
+    int precision =
+        type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getPrecision() : -1;
+    int scale = type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getScale() : -1;
+    SqlNode size = SqlLiteral.createExactNumeric("" + precision, position);
+    SqlNode decimals = SqlLiteral.createExactNumeric("" + Math.max(0, scale), position);
+    return switch (type.getTypeName().toString().toLowerCase(Locale.ROOT)) {
+      case "decimal" -> {
+        SqlNode real = cast(value, SqlTypeName.DOUBLE, position);
+        yield precision < 0 ? real : SqlStdOperatorTable.ROUND.createCall(position, real, decimals);
+      }
+      case "varchar", "text" -> {
+        SqlNode text = cast(value, SqlTypeName.VARCHAR, position);
+        yield precision < 0 ? text : SqlLibraryOperators.LEFT.createCall(position, text, size);
+      }
+      default -> SqlStdOperatorTable.CAST.createCall(position, value, type);
+    };
+  }
+
+  private static SqlNode cast(SqlNode value, SqlTypeName type, SqlParserPos position) {
+    return SqlStdOperatorTable.CAST.createCall(
+        position, value, new SqlDataTypeSpec(new SqlBasicTypeNameSpec(type, position), position));
   }
 
   private boolean isLiftedList(SqlNode operand) {

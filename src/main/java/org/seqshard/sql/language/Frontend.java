@@ -9,16 +9,13 @@ import org.apache.calcite.plan.ConventionTraitDef;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.volcano.VolcanoPlanner;
 import org.apache.calcite.prepare.CalciteCatalogReader;
-import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexBuilder;
-import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
@@ -26,11 +23,6 @@ import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
-import org.apache.calcite.sql2rel.SqlRexContext;
-import org.apache.calcite.sql2rel.SqlRexConvertlet;
-import org.apache.calcite.sql2rel.SqlToRelConverter;
-import org.apache.calcite.sql2rel.StandardConvertletTable;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.sql.scan.Types;
@@ -49,16 +41,6 @@ public final class Frontend {
           .withUnquotedCasing(Casing.TO_LOWER)
           .withConformance(new Dialect());
 
-  /**
-   * Nothing is simplified or pruned yet, because every name in the query is still to be checked.
-   */
-  private static final SqlToRelConverter.Config CONVERTER =
-      SqlToRelConverter.config()
-          .withInSubQueryThreshold(Integer.MAX_VALUE)
-          .addRelBuilderConfigTransform(
-              builder ->
-                  builder.withSimplify(false).withBloat(-1).withPruneInputOfAggregate(false));
-
   private Frontend() {}
 
   public static Statement analyze(Shape shape) {
@@ -75,16 +57,9 @@ public final class Frontend {
       CalciteCatalogReader tables = Tables.reader(cluster);
       var validator = new Validator(tables);
       SqlNode query = validator.validate(Desugar.of(parsed, shape.form().holes()));
-      List<RelNode> selects = new ArrayList<>();
-      RelRoot root =
-          new SqlToRelConverter(null, validator, tables, cluster, Frontend::convertlet, CONVERTER) {
-            @Override
-            public RelNode convertSelect(SqlSelect select, boolean top) {
-              selects.add(super.convertSelect(select, top));
-              return selects.getLast();
-            }
-          }.convertQuery(query, false, true);
-      return new Statement(explain, root.project(), selects, headings(root, query));
+      var converter = new Converter(validator, tables, cluster);
+      RelRoot root = converter.convertQuery(query, false, true);
+      return new Statement(explain, root.project(), converter.selects(), headings(root, query));
     } catch (SqlParseException e) {
       throw errors.of(e);
     } catch (CalciteContextException e) {
@@ -99,22 +74,6 @@ public final class Frontend {
     var planner = new VolcanoPlanner();
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
     return RelOptCluster.create(planner, new RexBuilder(new TypeFactory()));
-  }
-
-  private static @Nullable SqlRexConvertlet convertlet(SqlCall call) {
-    if (Set.of(Functions.TEXT_SLOT, Functions.INTEGER_SLOT).contains(call.getOperator())) {
-      return Frontend::slot;
-    }
-    return StandardConvertletTable.INSTANCE.get(call);
-  }
-
-  private static RexNode slot(SqlRexContext context, SqlCall call) {
-    ColumnType type =
-        call.getOperator().equals(Functions.TEXT_SLOT) ? ColumnType.TEXT : ColumnType.INTEGER;
-    return context
-        .getRexBuilder()
-        .makeDynamicParam(
-            Types.of(type, context.getTypeFactory()), call.<SqlLiteral>operand(0).intValue(true));
   }
 
   /** Names are made distinct, for the sake of JSON objects and data frames. */

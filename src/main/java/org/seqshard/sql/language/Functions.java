@@ -67,6 +67,9 @@ public final class Functions {
   /** A key that two loci share if they have the same sample and chrom. */
   public static final SqlFunction CONTIG = strict("$contig", TEXT, "L", "");
 
+  /** True of a count of 0 or 1, and an error for more: the rows of a scalar subquery. */
+  public static final SqlFunction AT_MOST_ONE = strict("$at_most_one", BOOLEAN, "I", "");
+
   /** The value in a slot, while the query is validated. */
   static final SqlFunction TEXT_SLOT = strict("$text", TEXT, "I", "");
 

@@ -1,8 +1,10 @@
 package org.seqshard.sql.language;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
@@ -10,10 +12,15 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSyntax;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.sql.scan.Types;
 import org.seqshard.table.ColumnType;
 
@@ -102,6 +109,35 @@ final class Validator extends SqlValidatorImpl {
       checkWindow(scope, over.operand(0), type);
     }
     return type;
+  }
+
+  /** In {@code SELECT sum(x) AS x … ORDER BY sum(x)}, Calcite would sum the sum. */
+  @Override
+  public SqlNode expandOrderExpr(SqlSelect select, SqlNode key) {
+    var columnsInAggregates =
+        new SqlShuttle() {
+          @Override
+          public @Nullable SqlNode visit(SqlCall call) {
+            if (call.isA(SqlKind.QUERY) || call.getKind() == SqlKind.OVER) {
+              return call;
+            }
+            return isAggregateCall(call) ? expand(call, getWhereScope(select)) : super.visit(call);
+          }
+        };
+    return super.expandOrderExpr(select, Objects.requireNonNull(key.accept(columnsInAggregates)));
+  }
+
+  private boolean isAggregateCall(SqlCall call) {
+    List<SqlOperator> meanings = new ArrayList<>(List.of(call.getOperator()));
+    getOperatorTable()
+        .lookupOperatorOverloads(
+            call.getOperator().getNameAsId(),
+            null,
+            SqlSyntax.FUNCTION,
+            meanings,
+            getCatalogReader().nameMatcher());
+    return call.isA(Set.of(SqlKind.FILTER, SqlKind.WITHIN_GROUP))
+        || meanings.stream().anyMatch(SqlOperator::isAggregator);
   }
 
   /** Conversion would hide these two, by writing out the one and simplifying around the other. */

@@ -30,13 +30,16 @@ record KeepTotalRow() implements Rewrite {
     List<RexNode> columns =
         new ArrayList<>(builder.fields().subList(1, 1 + rollup.getGroupCount()));
     for (AggregateCall call : rollup.getAggCallList()) {
-      RexNode value = builder.field(1 + columns.size());
-      columns.add(
-          call.getType().isNullable()
-              ? value
-              : builder.call(SqlStdOperatorTable.COALESCE, value, builder.literal(ofNoRows(call))));
+      columns.add(orOfNoRows(builder, builder.field(1 + columns.size()), call));
     }
     return builder.project(columns).convert(rollup.getRowType(), false).build();
+  }
+
+  /** The call's value, where an outer join has left a null for want of rows. */
+  static RexNode orOfNoRows(RelBuilder builder, RexNode value, AggregateCall call) {
+    return call.getType().isNullable()
+        ? value
+        : builder.call(SqlStdOperatorTable.COALESCE, value, builder.literal(ofNoRows(call)));
   }
 
   /** The aggregates that are never null all count something, but for {@code grouping}. */

@@ -2,7 +2,6 @@ package org.seqshard.sql.rewrite;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
@@ -42,13 +41,13 @@ record PushLocusJoin(Slots slots) implements Rewrite {
     // Shards look regions up for each hit, so hits go on the scan's left.
     boolean swap = !left.spec().left().matches() && right.spec().left().matches();
     int leftColumns = left.spec().columns().size();
-    List<ScanColumn> columns = concat(onSide(left, swap), onSide(right, !swap));
+    List<ScanColumn> columns = Rels.concat(onSide(left, swap), onSide(right, !swap));
     var crossed = new ScanRel(join.getCluster(), left.spec().withColumns(columns));
     var view =
         new ScanView(
             crossed,
-            concat(left.conjuncts(), RexUtil.shift(right.conjuncts(), leftColumns)),
-            concat(left.projects(), RexUtil.shift(right.projects(), leftColumns)));
+            Rels.concat(left.conjuncts(), RexUtil.shift(right.conjuncts(), leftColumns)),
+            Rels.concat(left.projects(), RexUtil.shift(right.projects(), leftColumns)));
     List<RexNode> conditions =
         new ArrayList<>(view.inline(Rels.conjuncts(join, join.getCondition())));
     conditions.removeIf(condition -> isImplied(view, condition));
@@ -94,9 +93,5 @@ record PushLocusJoin(Slots slots) implements Rewrite {
 
   private static List<ScanColumn> onSide(ScanView view, boolean right) {
     return view.spec().columns().stream().map(column -> right ? column.onRight() : column).toList();
-  }
-
-  private static <T> List<T> concat(List<T> first, List<T> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

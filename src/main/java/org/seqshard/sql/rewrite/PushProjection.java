@@ -3,6 +3,7 @@ package org.seqshard.sql.rewrite;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.logical.LogicalCorrelate;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
 import org.apache.calcite.util.ImmutableBitSet;
@@ -15,6 +16,13 @@ import org.seqshard.wire.Field;
 public final class PushProjection extends RelFieldTrimmer {
   PushProjection(RelNode plan) {
     super(null, Rels.builder(plan));
+  }
+
+  /** Calcite's own loses columns that a subquery reads, so these outer rows stay whole. */
+  @Override
+  public TrimResult trimFields(
+      LogicalCorrelate join, ImmutableBitSet used, Set<RelDataTypeField> extra) {
+    return trimFields((RelNode) join, used, extra);
   }
 
   public TrimResult trimFields(

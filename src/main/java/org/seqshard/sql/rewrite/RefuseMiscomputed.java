@@ -1,9 +1,11 @@
 package org.seqshard.sql.rewrite;
 
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexFieldCollation;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
@@ -12,6 +14,7 @@ import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.rex.RexWindowExclusion;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -52,10 +55,10 @@ record RefuseMiscomputed() implements Rewrite {
     boolean mayBeEmpty =
         window.getLowerBound().isFollowing() || window.getUpperBound().isPreceding();
     refuseIf(
-        over.isA(SqlKind.FIRST_VALUE)
+        over.isA(Set.of(SqlKind.FIRST_VALUE, SqlKind.LAST_VALUE))
             && mayBeEmpty
-            && over.getOperands().getFirst().getType().isNullable(),
-        "first_value of a column that can be NULL needs a frame that holds the current row. Use lag or lead.");
+            && !isNumberWithoutNulls(over.getOperands().getFirst().getType()),
+        "first_value and last_value of text, or of a column that can be NULL, need a frame that holds the current row. Use lag or lead.");
     boolean byValue =
         !window.isRows()
             && (window.getLowerBound().getOffset() != null
@@ -63,6 +66,10 @@ record RefuseMiscomputed() implements Rewrite {
     refuseIf(
         byValue && !window.orderKeys.stream().allMatch(RefuseMiscomputed::ascendsWithoutNulls),
         "RANGE with a distance needs an ascending key that cannot be NULL. Negate the key, or use coalesce.");
+  }
+
+  private static boolean isNumberWithoutNulls(RelDataType type) {
+    return SqlTypeUtil.isNumeric(type) && !type.isNullable();
   }
 
   private static boolean ascendsWithoutNulls(RexFieldCollation key) {

@@ -11,7 +11,6 @@ import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.rules.AggregateReduceFunctionsRule;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql2rel.RelDecorrelator;
 
 /**
  * The order of the rewrites. It is fixed, not searched by cost: more work in a scan is always
@@ -20,11 +19,6 @@ import org.apache.calcite.sql2rel.RelDecorrelator;
  * @param pushdown false to give scans only what defines a search
  */
 public record Rewriter(Slots slots, boolean pushdown) {
-  private static final List<RelOptRule> REMOVE_SUB_QUERIES =
-      List.of(
-          CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
-          CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
-          CoreRules.JOIN_SUB_QUERY_TO_CORRELATE);
   private static final List<RelOptRule> LOWER_FILTERS =
       List.of(
           CoreRules.FILTER_MERGE,
@@ -38,6 +32,9 @@ public record Rewriter(Slots slots, boolean pushdown) {
   /** Both find a motif for a side of a join: under an OR that spans it, or through its keys. */
   private static final List<RelOptRule> IMPLY_FILTERS =
       List.of(CoreRules.EXPAND_JOIN_DISJUNCTION_LOCAL, CoreRules.JOIN_PUSH_TRANSITIVE_PREDICATES);
+
+  /** Calcite can imply the same filter for ever, if it is simplified on its way down. */
+  private static final int MAX_IMPLICATIONS = 128;
 
   private static final List<RelOptRule> TO_SUMS_AND_COUNTS =
       List.of(
@@ -53,11 +50,12 @@ public record Rewriter(Slots slots, boolean pushdown) {
             new RefuseMiscomputed(),
             new KeepTotalRow(),
             new FeedFromSubQuery(slots),
-            new JoinExists());
-    // Decorrelation copies the outer table, which must have its motifs by then.
-    plan = lowerFilters(apply(plan, REMOVE_SUB_QUERIES));
+            new RemoveSubQueries(),
+            new Decorrelate(false));
+    // An outer table must have its motifs before it is copied.
+    plan = lowerFilters(plan);
     if (Rels.contains(plan, Correlate.class::isInstance)) {
-      plan = lowerFilters(RelDecorrelator.decorrelateQuery(plan, Rels.builder(plan)));
+      plan = lowerFilters(everywhere(plan, new Decorrelate(true)));
     }
     plan = apply(plan, TO_SUMS_AND_COUNTS);
     if (pushdown) {
@@ -84,7 +82,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
   }
 
   private RelNode lowerFilters(RelNode plan) {
-    RelNode implied = apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS);
+    RelNode implied = apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS);
     RelNode keyed = apply(apply(implied, LOWER_FILTERS), List.of(CoreRules.JOIN_PUSH_EXPRESSIONS));
     return apply(everywhere(keyed, new FeedFromJoin(slots, pushdown)), LOWER_FILTERS);
   }
@@ -99,9 +97,13 @@ public record Rewriter(Slots slots, boolean pushdown) {
 
   /** Applies some of Calcite's rules until none applies any more. */
   public static RelNode apply(RelNode plan, List<RelOptRule> rules) {
+    return apply(plan, rules, HepProgram.MATCH_UNTIL_FIXPOINT);
+  }
+
+  private static RelNode apply(RelNode plan, List<RelOptRule> rules, int mostTimes) {
     var planner =
         new HepPlanner(
-            HepProgram.builder().addRuleCollection(rules).build(),
+            HepProgram.builder().addMatchLimit(mostTimes).addRuleCollection(rules).build(),
             null,
             true,
             null,

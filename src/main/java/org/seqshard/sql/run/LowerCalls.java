@@ -114,6 +114,9 @@ final class LowerCalls implements Rewrite {
       if (operator.equals(Functions.CONTIG)) {
         return RowFunction.call(rex, type, "contig", operands);
       }
+      if (operator.equals(Functions.AT_MOST_ONE)) {
+        return RowFunction.call(rex, type, "atMostOne", operands);
+      }
       if (operator instanceof SqlLikeOperator like) {
         RexNode escape = operands.size() > 2 ? operands.get(2) : rex.makeLiteral("");
         return call(
@@ -123,6 +126,11 @@ final class LowerCalls implements Rewrite {
             operands.get(1),
             escape,
             rex.makeLiteral(!like.isCaseSensitive()));
+      }
+      if (call.isA(SqlKind.CAST)
+          && Types.isText(type)
+          && SqlTypeUtil.isApproximateNumeric(operands.getFirst().getType())) {
+        return call(type, "textOfReal", operands.getFirst());
       }
       if (BUILDING_TEXT.contains(operator)) {
         return shortText(call.clone(type, operands.stream().map(this::shortText).toList()));

@@ -95,8 +95,21 @@ public final class RowFunctions {
         : Math.ceilDiv(row - larger, size);
   }
 
+  public static boolean atMostOne(long rows) {
+    if (rows > 1) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY, "A subquery that stands for one value gave several rows.");
+    }
+    return true;
+  }
+
   public static double oneZero(double value) {
     return value == 0 ? 0 : value;
+  }
+
+  /** Calcite's own cast spells zero "0E0". */
+  public static String textOfReal(double value) {
+    return Double.toString(oneZero(value));
   }
 
   public static String contig(Locus locus) {

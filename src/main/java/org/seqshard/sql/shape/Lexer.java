@@ -1,5 +1,7 @@
 package org.seqshard.sql.shape;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.seqshard.common.ErrorCode;
 
 /** Cuts SQL into tokens, agreeing with Calcite's parser on where quotes and comments end. */
@@ -10,6 +12,8 @@ final class Lexer {
     /** Digits that fit a long. */
     INTEGER,
     COMPARISON,
+    /** Two colons, and the type after them. */
+    CAST,
     OPEN,
     CLOSE,
     COMMA,
@@ -19,6 +23,8 @@ final class Lexer {
   }
 
   private static final int LONG_DIGITS = 18;
+  private static final Pattern TYPE =
+      Pattern.compile("(?i)\\s*+\\w++(\\s++(precision|varying)\\b)?(\\s*+\\([\\d\\s,]*+\\))?");
 
   private final String sql;
   private final SourceMap source;
@@ -58,6 +64,7 @@ final class Lexer {
       case ',' -> Token.COMMA;
       case ';' -> Token.SEMICOLON;
       case '=', '<', '>', '!' -> comparison();
+      case ':' -> at(":") ? cast() : Token.OTHER;
       case '?' -> throw refuse("A query takes no parameters. Write the value in its place.");
       case '`' -> throw refuse("Put names in double quotes, and text in single quotes.");
       default -> isWordChar(first) ? wordOrNumber(first) : Token.OTHER;
@@ -102,6 +109,15 @@ final class Lexer {
       end++;
     }
     return Token.COMPARISON;
+  }
+
+  private Token cast() {
+    Matcher type = TYPE.matcher(sql).region(end + 1, sql.length());
+    if (!type.lookingAt()) {
+      throw refuse("A type must follow \"::\".");
+    }
+    end = type.end();
+    return Token.CAST;
   }
 
   private Token wordOrNumber(char first) {

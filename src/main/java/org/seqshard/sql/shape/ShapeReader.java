@@ -70,6 +70,8 @@ final class ShapeReader {
       boolean literal = token == Token.TEXT || token == Token.INTEGER;
       if (literal && (valueNext || (previous == Token.COMMA && isLiftedArgument(token)))) {
         lift(token == Token.TEXT ? Kind.TEXT : Kind.INTEGER, lexer.value(), lexer.start());
+      } else if (token == Token.CAST) {
+        castAsSubscript();
       } else {
         text.append(sql, lexer.start(), lexer.end());
       }
@@ -102,6 +104,16 @@ final class ShapeReader {
     if (blanks > 1) {
       source.align(text.length(), lexer.start());
     }
+  }
+
+  /**
+   * Writes {@code b::t} as {@code b[NULL::t]}. Calcite's parser gives "::" all that stands to its
+   * left, so it would divide {@code a / b::float} first. A subscript binds as a cast should.
+   */
+  private void castAsSubscript() {
+    source.align(text.append("[NULL").length(), lexer.start());
+    text.append(sql.substring(lexer.start(), lexer.end()).replaceAll("\\s", " "));
+    source.align(text.append(']').length(), lexer.end());
   }
 
   private void follow(Token token, String wordBefore) {
