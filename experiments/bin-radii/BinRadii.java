@@ -11,6 +11,7 @@ import java.util.Set;
 import org.seqshard.formats.InputFile;
 import org.seqshard.index.bins.BinRecords;
 import org.seqshard.index.bins.GenomeStager;
+import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.range.BinRangeBuilder;
@@ -47,10 +48,12 @@ public class BinRadii {
   static void measure(List<InputFile> genomes, int radius) throws Exception {
     var store = FileStore.scratch(Files.createTempDirectory("radii"));
     var waiting = new PriorityQueue<Sample>(Comparator.comparingInt(s -> s.bins().nextKey()));
+    var guide = new LandmarkTable();
     long bases = 0;
     for (InputFile genome : genomes) {
       try (InputStream in = genome.open()) {
-        var staged = GenomeStager.stage(GenomeStager.Form.TEXT, in, genome.name(), radius, store);
+        var staged =
+            GenomeStager.stage(GenomeStager.Form.TEXT, in, genome.name(), radius, guide, store);
         bases += staged.bases();
         var bins =
             new BinRecords(new StagedGenome(store.open(staged.file())).slice(0, Candidate.KEYS));

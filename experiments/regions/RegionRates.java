@@ -12,6 +12,7 @@ import org.seqshard.formats.ContigLengths;
 import org.seqshard.formats.SampleInput;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.GenomeStager;
+import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.regions.RegionFiles;
@@ -40,6 +41,7 @@ import org.seqshard.wire.Scan;
  */
 final class RegionRates {
   private static final int BIN_RADIUS = 16_384;
+  private static final LandmarkTable GUIDE = new LandmarkTable();
 
   private record Sample(List<Bin> bins, List<List<Region>> tracks) {}
 
@@ -64,7 +66,8 @@ final class RegionRates {
   private static Sample read(SampleInput input, FileStore store) {
     try (var fasta = input.fasta().open()) {
       var genome =
-          GenomeStager.stage(GenomeStager.Form.TEXT, fasta, input.name(), BIN_RADIUS, store).file();
+          GenomeStager.stage(GenomeStager.Form.TEXT, fasta, input.name(), BIN_RADIUS, GUIDE, store)
+              .file();
       var directory = Directory.read(new StagedGenome(store.open(genome)).directory());
       List<List<Region>> tracks = new ArrayList<>();
       for (String track : Cohort.TRACKS) {

@@ -20,6 +20,7 @@ import org.seqshard.formats.ContigLengths;
 import org.seqshard.index.bins.BinRecords;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.GenomeStager;
+import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
@@ -65,6 +66,7 @@ import org.seqshard.wire.Scan;
  */
 public final class TextBench {
   private static final int RADIUS = Integer.getInteger("radius", 16_384);
+  private static final LandmarkTable GUIDE = new LandmarkTable();
 
   /** With -Dranges=8 the range has an eighth of the keys, as one of eight nodes would. */
   private static final int RANGES = Integer.getInteger("ranges", 1);
@@ -237,7 +239,8 @@ public final class TextBench {
     var input = cohort.sample(sample);
     FileRef file;
     try (var raw = input.fasta().open()) {
-      file = GenomeStager.stage(GenomeStager.Form.TEXT, raw, "fasta", RADIUS, scratch).file();
+      file =
+          GenomeStager.stage(GenomeStager.Form.TEXT, raw, "fasta", RADIUS, GUIDE, scratch).file();
     }
     var genome = new StagedGenome(scratch.open(file));
     var directory = Directory.read(genome.directory());

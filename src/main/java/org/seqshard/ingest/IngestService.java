@@ -3,6 +3,8 @@ package org.seqshard.ingest;
 import io.grpc.stub.StreamObserver;
 import org.seqshard.net.Calls;
 import org.seqshard.wire.BinTask;
+import org.seqshard.wire.HomesReply;
+import org.seqshard.wire.HomesRequest;
 import org.seqshard.wire.IngestGrpc;
 import org.seqshard.wire.Orders;
 import org.seqshard.wire.PartsChunk;
@@ -18,6 +20,7 @@ import org.seqshard.wire.UploadList;
 
 /** Answers the calls of coordinators and builders. */
 final class IngestService extends IngestGrpc.IngestImplBase {
+  private final SharedGuide guide;
   private final Uploads uploads;
   private final PartSource parts;
   private final BinBuilder bins;
@@ -26,18 +29,25 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final Couriers couriers;
 
   IngestService(
+      SharedGuide guide,
       Uploads uploads,
       PartSource parts,
       BinBuilder bins,
       SuffixBuilder suffixes,
       Sweeper sweeper,
       Couriers couriers) {
+    this.guide = guide;
     this.uploads = uploads;
     this.parts = parts;
     this.bins = bins;
     this.suffixes = suffixes;
     this.sweeper = sweeper;
     this.couriers = couriers;
+  }
+
+  @Override
+  public void findHomes(HomesRequest request, StreamObserver<HomesReply> reply) {
+    Calls.answer(reply, () -> guide.answer(request));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import org.seqshard.catalog.Catalog;
 import org.seqshard.formats.RegionOptions;
 import org.seqshard.index.bins.GenomeStager.Form;
+import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.net.Peers;
 import org.seqshard.replica.FileCopy;
 import org.seqshard.store.FileStore;
@@ -59,18 +60,20 @@ public final class Loads implements AutoCloseable {
     var source = new PartSource(store, uploads, sites, workers, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
-    this.staging = new Staging(catalog, uploads, parts, scratch);
+    var guide = new SharedGuide(catalog, calls, new LandmarkTable());
+    this.staging = new Staging(catalog, guide, uploads, parts, scratch);
     var couriers = new Couriers(calls, copy);
     this.tools = new Build.Tools(catalog, calls, couriers, mostDirect);
     this.turns = new BuildTurns(catalog, calls);
     this.holders = new UploadHolders(catalog, calls);
     this.service =
         new IngestService(
+            guide,
             uploads,
             source,
             new BinBuilder(catalog, store, copy, sites, parts, workers),
             new SuffixBuilder(self, store, copy, sites, parts, workers),
-            new Sweeper(catalog, store, uploads),
+            new Sweeper(catalog, store, uploads, guide.own()),
             couriers);
     repeat(calls::cancelCallsToGoneNodes);
     repeat(turns::endAbandoned);

@@ -77,7 +77,7 @@ final class Revision {
     if (old != null && !replace) {
       requireRepeat(sample, old, genome);
       madeIn = Math.max(madeIn, old.getAddedVersion());
-    } else if (old != null && old.getCut().equals(genome.getFile().getName())) {
+    } else if (old != null && canKeepText(sample, old, genome)) {
       var record = old.toBuilder().clearTags().clearAttributes().clearTracks();
       start(describe(record, sample, old.getTracksMap()), old);
     } else {
@@ -95,6 +95,15 @@ final class Revision {
       additions.add(Addition.newBuilder().setSample(record.getId()).setUpload(genome).build());
       started.add(describe(record, sample, Map.of()));
     }
+  }
+
+  /** Two uploads of one genome may be cut differently, and a new track fits only its own cut. */
+  private static boolean canKeepText(Change.Sample sample, SampleRecord old, Upload genome) {
+    return old.getCut().equals(genome.getFile().getName())
+        || (old.getDigest().equals(genome.getDigest())
+            && sample.tracks().entrySet().stream()
+                .allMatch(
+                    track -> isSame(old.getTracksMap().get(track.getKey()), track.getValue())));
   }
 
   /**

@@ -18,6 +18,7 @@ import org.seqshard.formats.RegionSummary;
 import org.seqshard.index.bins.ContigRoom;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.GenomeStager;
+import org.seqshard.index.bins.Guide;
 import org.seqshard.index.regions.TrackStager;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.PartsRequest;
@@ -33,6 +34,7 @@ final class Staging implements AutoCloseable {
   private static final int LABEL_CHARS = 100;
 
   private final Catalog catalog;
+  private final Guide guide;
   private final Uploads uploads;
   private final Parts parts;
   private final Path scratch;
@@ -48,8 +50,9 @@ final class Staging implements AutoCloseable {
   /** The sample as errors name it, and its {@link SampleRecord#getCut cut}. */
   private record Target(String label, String cut, Directory directory) {}
 
-  Staging(Catalog catalog, Uploads uploads, Parts parts, Path scratch) {
+  Staging(Catalog catalog, Guide guide, Uploads uploads, Parts parts, Path scratch) {
     this.catalog = catalog;
+    this.guide = guide;
     this.uploads = uploads;
     this.parts = parts;
     this.scratch = scratch;
@@ -59,7 +62,7 @@ final class Staging implements AutoCloseable {
     int radius = catalog.current().settings().getBinRadius();
     return admit(
         workspace -> {
-          var staged = GenomeStager.stage(form, raw, fileName, radius, workspace.store());
+          var staged = GenomeStager.stage(form, raw, fileName, radius, guide, workspace.store());
           var upload =
               Upload.newBuilder()
                   .setFile(staged.file())

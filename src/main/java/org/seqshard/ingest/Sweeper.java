@@ -4,18 +4,20 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.seqshard.catalog.Catalog;
+import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.store.FileStore;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 
 /** This node's part in checking a purge: it sees that clean-up has deleted every old file. */
-record Sweeper(Catalog catalog, FileStore store, Uploads uploads) {
+record Sweeper(Catalog catalog, FileStore store, Uploads uploads, LandmarkTable landmarks) {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
   SweepResult run(SweepTask task) {
     var _ = catalog.awaitIndex(task.getIndex());
     if (task.getDropUploads()) {
       uploads.discardAll();
+      landmarks.forget();
     }
     // Listed once, so that the files of later loads and merges cannot keep the count above zero.
     Set<String> old = new HashSet<>(store.names());

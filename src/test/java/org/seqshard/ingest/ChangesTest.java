@@ -2,6 +2,7 @@ package org.seqshard.ingest;
 
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,9 +11,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -112,6 +116,48 @@ class ChangesTest {
     assertEquals(new Outcome(2, false), cluster.commit(change));
     assertEquals(1, cluster.catalog.state().nextSampleId());
     cluster.assertHoldsExactly(List.of(revised));
+  }
+
+  @Test
+  void everyNodeCutsByOneTableUntilAPurge() {
+    cluster.load(List.of(first));
+
+    String guided = cutAt(0, second);
+
+    assertEquals(guided, cutAt(1, second));
+    assertEquals(guided, cutAt(2, second));
+    assertEquals(List.of(), cluster.nodes.getFirst().loads.purge(false, 0).problems());
+    assertNotEquals(guided, cutAt(0, second));
+  }
+
+  @Test
+  void genomeThatIsCutAnotherWayIsStillARepeatAndTakesNewTracks() {
+    cluster.load(List.of(first, second));
+    LoadCluster.Node node =
+        Collections.max(cluster.nodes, Comparator.comparing(candidate -> candidate.name));
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("FindHomes")) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+        };
+    Change.Sample again = node.upload(second);
+    assertNotEquals(cluster.catalog.state().dataset().sample(second.name()).getCut(), cut(again));
+
+    assertEquals(new Outcome(1, false), cluster.commit(new Change(List.of(again), true, null)));
+
+    SampleInput revised = withGenes(second, second.tracks().get(Cohort.PEAK));
+    var change = new Change(List.of(node.upload(revised)), true, null);
+    assertEquals(new Outcome(2, true), cluster.commit(change));
+    cluster.assertHoldsExactly(List.of(first, revised));
+  }
+
+  private String cutAt(int node, SampleInput sample) {
+    return cut(cluster.nodes.get(node).upload(sample));
+  }
+
+  private static String cut(Change.Sample sample) {
+    return Receipts.parse(Objects.requireNonNull(sample.genome())).getFile().getName();
   }
 
   @Test

@@ -3,7 +3,8 @@ package org.seqshard.index.bins;
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongLongHashMap;
 import java.util.List;
-import org.seqshard.index.bins.Anchors.Anchor;
+import org.seqshard.index.bins.Homes.Run;
+import org.seqshard.index.bins.Landmarks.Landmark;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
@@ -11,8 +12,9 @@ import org.seqshard.spill.ByteWriter;
 import org.seqshard.spill.Spill;
 
 /**
- * Cuts contigs midway between their anchors. Text out of any anchor's reach is <i>loose</i>: it is
- * cut evenly, and each piece joins the family of its lowest 32-mer.
+ * Cuts contigs midway between runs of landmarks that have different {@link Homes}. Text out of any
+ * run's reach is <i>loose</i>: it is cut evenly, and each piece joins the family of its lowest
+ * 32-mer.
  */
 final class BinCutter {
   private static final int REACH_IN_RADII = 4;
@@ -26,21 +28,23 @@ final class BinCutter {
   /** The families that all loose pieces under a quarter of a radius share. */
   private static final int POOLS = 1024;
 
-  private final Anchors anchors;
+  private final Landmarks landmarks;
+  private final Homes homes;
   private final int radius;
   private final int reach;
   private final ByteWriter entry = new ByteWriter();
-  private final LongLongHashMap basesByHash = new LongLongHashMap();
+  private final LongLongHashMap basesByFamily = new LongLongHashMap();
 
-  private BinCutter(PackedGenome genome, int radius) {
-    this.anchors = new Anchors(genome, radius);
+  private BinCutter(PackedGenome genome, int radius, Guide guide) {
+    this.landmarks = new Landmarks(genome, radius);
     this.radius = radius;
     this.reach = (int) Math.min((long) REACH_IN_RADII * radius, MOST_REACH);
+    this.homes = new Homes(landmarks, genome.contigs(), reach, guide);
   }
 
   /** Writes a {@link Directory} up to its spelling. */
-  static void cut(PackedGenome genome, int radius, Spill out) {
-    var cutter = new BinCutter(genome, radius);
+  static void cut(PackedGenome genome, int radius, Guide guide, Spill out) {
+    var cutter = new BinCutter(genome, radius, guide);
     out.write(cutter.entry.number(genome.contigs().size()).segment());
     for (Contig contig : genome.contigs()) {
       long length = contig.end() - contig.start();
@@ -51,48 +55,45 @@ final class BinCutter {
   }
 
   private void cut(Contig contig) {
-    List<Anchor> found = anchors.of(contig);
+    List<Run> runs = homes.runs(contig);
     long done = contig.start();
-    for (int i = 0; i < found.size(); i++) {
-      long centre = centre(found.get(i));
-      if (done < centre - reach) {
-        addLoose(done, centre - reach);
-        done = centre - reach;
+    for (int i = 0; i < runs.size(); i++) {
+      Run run = runs.get(i);
+      long start = run.middle() - reach;
+      if (done < start) {
+        addLoose(done, start);
+        done = start;
       }
-      long border = i + 1 < found.size() ? (centre + centre(found.get(i + 1))) / 2 : contig.end();
-      long end = Math.min(border, centre + reach);
+      long border = i + 1 < runs.size() ? (run.last() + runs.get(i + 1).first()) / 2 : contig.end();
+      long end = Math.min(border, run.middle() + reach);
       if (end > done) {
-        add(found.get(i).hash(), found.get(i).flipped(), end - done);
+        add(run.family(), run.flipped(), end - done);
         done = end;
       }
     }
-    if (done < contig.end() || found.isEmpty()) {
+    if (done < contig.end() || runs.isEmpty()) {
       addLoose(done, contig.end());
     }
-  }
-
-  private static long centre(Anchor anchor) {
-    return anchor.position() + Bases.WINDOW / 2;
   }
 
   private void addLoose(long from, long to) {
     long start = from;
     for (long left = Math.max(1, Math.ceilDiv(to - from, reach)); left > 0; left--) {
       long length = (to - start) / left;
-      Anchor lowest = anchors.lowestWithin(start, start + length);
+      Landmark lowest = landmarks.lowestWithin(start, start + length);
       boolean tiny = length < radius / 4;
-      long hash = tiny ? Math.floorMod(BitMixer.mix64(lowest.hash()), POOLS) : lowest.hash();
-      add(hash, lowest.flipped(), length);
+      long family = tiny ? Math.floorMod(BitMixer.mix64(lowest.hash()), POOLS) : lowest.hash();
+      add(family, lowest.flipped(), length);
       start += length;
     }
   }
 
-  private void add(long hash, boolean flipped, long length) {
+  private void add(long family, boolean flipped, long length) {
     // Even an empty bin takes room in its family.
     long cost = length + Bases.WINDOW;
-    long spills = (basesByHash.addTo(hash, cost) - cost) / ((long) FAMILY_IN_RADII * radius);
-    // Winning hashes crowd near zero, so the key is hashed again.
-    long mixed = BitMixer.mix64(BitMixer.mix64(~hash) + spills);
+    long spills = (basesByFamily.addTo(family, cost) - cost) / ((long) FAMILY_IN_RADII * radius);
+    // Pools and lowest hashes crowd near zero, so the key is hashed again.
+    long mixed = BitMixer.mix64(BitMixer.mix64(~family) + spills);
     int key = (int) (mixed >>> (Long.SIZE - Candidate.KEY_BITS));
     Directory.writeBin(entry, key, flipped, length);
   }

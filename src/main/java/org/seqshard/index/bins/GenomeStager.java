@@ -32,7 +32,7 @@ import org.seqshard.wire.PackedPiece;
  * </pre>
  */
 public final class GenomeStager {
-  /** Bounds the heap that bins and sampled 32-mers take: 17 Gb at a radius of 16 kb. */
+  /** Bounds the heap that bins and landmarks take: 17 Gb at a radius of 16 kb. */
   private static final long MOST_RADII = 1 << 20;
 
   /** The digest covers headers and letters, whatever their compression and line breaks. */
@@ -49,12 +49,13 @@ public final class GenomeStager {
   }
 
   public static Staged stage(
-      Form form, InputStream raw, String fileName, int radius, FileStore store) throws IOException {
+      Form form, InputStream raw, String fileName, int radius, Guide guide, FileStore store)
+      throws IOException {
     try (var pieces = new GenomePieces(fileName, MOST_RADII * radius, store.folder());
         var table = new Spill(store.folder())) {
       form.read(raw, fileName, pieces::add);
       PackedGenome genome = pieces.finish();
-      BinCutter.cut(genome, radius, table);
+      BinCutter.cut(genome, radius, guide, table);
       FileRef file = write(genome, table.read(), store);
       return new Staged(file, genome.contigs().size(), genome.length(), genome.digest());
     }

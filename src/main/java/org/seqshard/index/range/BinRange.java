@@ -1,6 +1,7 @@
 package org.seqshard.index.range;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
@@ -54,14 +55,16 @@ public record BinRange(
     return Optional.empty();
   }
 
-  /** Gives the sink each bin that these samples have in a family, with its sample. */
+  /**
+   * Gives the sink each bin that these samples have in a family, with its sample, as a load would.
+   */
   public void texts(int key, BitSet samples, ObjIntConsumer<BinText> sink) {
     FamilyText family = text().family(key);
     Dictionary dictionary = family.dictionary();
     for (Block block : family.blocks()) {
-      for (TiledBin bin : block.decode(lane -> samples.get(block.sample(lane)))) {
-        sink.accept(bin.text(dictionary), bin.sample());
-      }
+      block.decode(lane -> samples.get(block.sample(lane))).stream()
+          .sorted(Comparator.comparingInt(TiledBin::sample))
+          .forEach(bin -> sink.accept(bin.text(dictionary), bin.sample()));
     }
   }
 }

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.summingLong;
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -48,6 +49,9 @@ class GenomeStagerTest {
   private final Random random = new Random(1);
   private FileStore store;
 
+  /** Unless a test sets another, each genome is the first of its kind. */
+  private Guide guide = (landmarks, proposed) -> new LandmarkTable().homes(landmarks, proposed);
+
   @BeforeEach
   void openStore(@TempDir Path folder) {
     store = FileStore.scratch(folder);
@@ -65,6 +69,10 @@ class GenomeStagerTest {
     IntStream.range(0, 6).forEach(_ -> contigs.add(messyText()));
     Collections.shuffle(contigs, random);
     int radius = new int[] {1, 8, 50, 400, 16_384}[seed % 5];
+    if (seed % 2 == 1) {
+      // Nonsense, of so few homes that some form runs.
+      guide = (landmarks, _) -> random.ints(landmarks.length, -2, 4).toArray();
+    }
 
     var staged = open(stage(fasta(contigs, 1 + random.nextInt(200)), radius));
 
@@ -116,6 +124,57 @@ class GenomeStagerTest {
     assertEquals(
         forward.stream().map(bin -> bin.key() + " " + bin.flipped()).toList(),
         reverse.stream().map(bin -> bin.key() + " " + !bin.flipped()).toList());
+  }
+
+  @Test
+  void variantsThatMakeOrBreakAnchorsOpenNoFamily() throws IOException {
+    String text = text("ACGT", 100_000);
+    var relative = new StringBuilder(text);
+    random.ints(500, 0, text.length()).forEach(at -> relative.replace(at, at + 1, text("ACGT", 1)));
+    Set<Integer> unguided = keys(bins(List.of(relative.toString())));
+    guide = new LandmarkTable();
+
+    Set<Integer> first = keys(bins(List.of(text)));
+
+    assertFalse(first.containsAll(unguided));
+    assertTrue(first.containsAll(keys(bins(List.of(relative.toString())))));
+  }
+
+  @Test
+  void rearrangedTextKeepsItsFamilyAndOrientation() throws IOException {
+    List<String> pieces = IntStream.range(0, 40).mapToObj(_ -> text("ACGT", 2000)).toList();
+    guide = new LandmarkTable();
+    List<Bin> first = bins(List.of(String.join("", pieces)));
+
+    List<Bin> inverted =
+        bins(List.of(pieces.stream().map(GenomeStagerTest::reverseComplement).collect(joining())));
+
+    long kept =
+        IntStream.range(0, 80_000)
+            .filter(
+                at -> {
+                  Bin before = owner(first, at);
+                  Bin after = owner(inverted, at - at % 2000 + 1999 - at % 2000);
+                  return before.key() == after.key() && before.flipped() != after.flipped();
+                })
+            .count();
+    assertTrue(kept > 0.95 * 80_000, kept + " bases");
+  }
+
+  @Test
+  void loneLandmarkOfAnotherPlaceIsOutvoted() throws IOException {
+    List<String> genome = List.of(text("ACGT", 100_000));
+    List<Integer> keys = bins(genome).stream().map(Bin::key).toList();
+
+    guide =
+        (_, proposed) ->
+            IntStream.range(0, proposed.length).map(i -> i % 200 == 50 ? 2 : proposed[i]).toArray();
+
+    assertEquals(keys, bins(genome).stream().map(Bin::key).toList());
+  }
+
+  private static Bin owner(List<Bin> bins, int position) {
+    return bins.stream().filter(bin -> bin.end() > position).findFirst().orElseThrow();
   }
 
   @Test
@@ -256,7 +315,12 @@ class GenomeStagerTest {
 
   private GenomeStager.Staged stagePacked(byte[] packed) throws IOException {
     return GenomeStager.stage(
-        GenomeStager.Form.PACKED, new ByteArrayInputStream(packed), "test.fa", RADIUS, store);
+        GenomeStager.Form.PACKED,
+        new ByteArrayInputStream(packed),
+        "test.fa",
+        RADIUS,
+        guide,
+        store);
   }
 
   private GenomeStager.Staged stage(String fasta, int radius) throws IOException {
@@ -265,6 +329,7 @@ class GenomeStagerTest {
         new ByteArrayInputStream(fasta.getBytes(UTF_8)),
         "test.fa",
         radius,
+        guide,
         store);
   }
 

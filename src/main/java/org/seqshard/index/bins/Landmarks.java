@@ -2,25 +2,24 @@ package org.seqshard.index.bins;
 
 import static org.seqshard.index.dna.Bases.WINDOW;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntByteHashMap;
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongByteHashMap;
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
 
 /**
- * Finds the places where a genome is cut the same way as its relatives: the 32-mers whose hash is
- * the lowest within a radius, repeats left out. Only hashes under a threshold can win, so only
- * those are kept and counted: about 10 MB of heap a gigabase at the default radius.
+ * The places by which a genome's text is recognised in its relatives: the 32-mers whose hash is
+ * under a threshold, repeats left out, numbered in order of position. Those with the lowest hash
+ * within a radius are <i>anchors</i>. They take about 15 MB of heap a gigabase at the default
+ * radius.
  */
-final class Anchors {
-  /**
-   * The expected sampled 32-mers in a radius. A winner's hash is over the threshold once in e^8.
-   */
-  private static final int SAMPLED_PER_RADIUS = 4;
+final class Landmarks {
+  /** On average. More would place a rearrangement's ends more exactly, and take more heap. */
+  private static final int PER_RADIUS = 8;
 
   /** A 32-mer with more copies is a repeat at any ploidy. */
   private static final int MOST_COPIES = 16;
@@ -32,39 +31,51 @@ final class Anchors {
   private static final int MOST_PAIRS = 4;
 
   /**
-   * Only the middle 20 bases of a 32-mer count. A variant that breaks or makes an anchor has a
-   * bin's text stored a second time, and the odds of that grow with the anchor's length.
+   * Only the middle 20 bases of a 32-mer count. The odds that a variant breaks a landmark grow with
+   * its length.
    */
   private static final long MIDDLE = (-1L >>> 24) << 12;
 
   private static final long SALT = 0x9E37_79B9_7F4A_7C15L;
 
   /** The position of a 32-mer in the whole genome, its hash, and whether it lies on its reverse. */
-  record Anchor(long position, long hash, boolean flipped) {}
+  record Landmark(long position, long hash, boolean flipped) {
+    long centre() {
+      return position + WINDOW / 2;
+    }
+  }
 
   private final PackedGenome genome;
   private final int radius;
   private final int pairs;
-  private final LongArrayList positions = new LongArrayList();
-  private final LongArrayList hashes = new LongArrayList();
 
-  Anchors(PackedGenome genome, int radius) {
+  /** Of the 32-mers that are hashed, one in this many is under the threshold. */
+  private final int rarity;
+
+  private final LongArrayList positions = new LongArrayList();
+
+  /** Stretched so that the threshold is 2^31. */
+  private final IntArrayList hashes = new IntArrayList();
+
+  Landmarks(PackedGenome genome, int radius) {
     this.genome = genome;
     this.radius = radius;
-    var copies = new LongByteHashMap();
+    var copies = new IntByteHashMap();
     int log4 = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(radius)) / 2;
     this.pairs = Math.clamp(log4 - 3L, 0, MOST_PAIRS);
-    long threshold = Long.MAX_VALUE / Math.max(1, (radius >> (2 * pairs)) / SAMPLED_PER_RADIUS);
+    this.rarity = Math.max(1, (radius >> (2 * pairs)) / PER_RADIUS);
+    long threshold = Long.MAX_VALUE / rarity;
     for (Contig contig : genome.contigs()) {
       scan(
           contig.start(),
           contig.end(),
           pairs,
           (position, hash) -> {
-            if (hash < threshold && copies.get(hash) <= MOST_COPIES) {
-              copies.addTo(hash, (byte) 1);
+            int stretched = (int) ((hash * rarity) >>> Integer.SIZE);
+            if (hash < threshold && copies.get(stretched) <= MOST_COPIES) {
+              copies.addTo(stretched, (byte) 1);
               positions.add(position);
-              hashes.add(hash);
+              hashes.add(stretched);
             }
           });
     }
@@ -72,7 +83,7 @@ final class Anchors {
   }
 
   /** A diploid assembly has most 32-mers twice, so "repeat" is measured against the median. */
-  private void dropRepeats(LongByteHashMap copies) {
+  private void dropRepeats(IntByteHashMap copies) {
     byte[] counts = copies.values().toArray();
     Arrays.sort(counts);
     int allowed = counts.length == 0 ? 0 : Math.min(MOST_COPIES, 2 * counts[counts.length / 2]);
@@ -87,20 +98,24 @@ final class Anchors {
     hashes.resize(kept);
   }
 
-  /** In order of position. */
-  List<Anchor> of(Contig contig) {
-    int from = firstFrom(contig.start());
-    int to = firstFrom(contig.end());
-    List<Anchor> anchors = new ArrayList<>();
-    for (int i = from; i < to; i++) {
-      if (winsUpTo(i, from - 1, -1) && winsUpTo(i, to, 1) && likelyWinsBeyond(contig, i)) {
-        anchors.add(anchor(positions.get(i), hashes.get(i)));
-      }
-    }
-    return anchors;
+  int count() {
+    return positions.size();
   }
 
-  private int firstFrom(long position) {
+  Landmark get(int i) {
+    return at(positions.get(i), hashes.get(i));
+  }
+
+  /** The numbers of a contig's anchors, ascending. */
+  int[] anchors(Contig contig) {
+    int from = firstFrom(contig.start());
+    int to = firstFrom(contig.end());
+    return IntStream.range(from, to)
+        .filter(i -> winsUpTo(i, from - 1, -1) && winsUpTo(i, to, 1) && likelyWinsBeyond(contig, i))
+        .toArray();
+  }
+
+  int firstFrom(long position) {
     int found = Arrays.binarySearch(positions.buffer, 0, positions.size(), position);
     return found < 0 ? -found - 1 : found;
   }
@@ -127,11 +142,12 @@ final class Anchors {
     long unseen =
         Math.max(0, radius - (position - contig.start()))
             + Math.max(0, radius - (contig.end() - WINDOW - position));
-    return (unseen >> (2 * pairs)) * (hashes.get(i) / (double) Long.MAX_VALUE) < Math.log(2);
+    return (unseen >> (2 * pairs)) * (hashes.get(i) / (double) Integer.MAX_VALUE / rarity)
+        < Math.log(2);
   }
 
   /** The 32-mer of a stretch with the lowest hash, repeat or not. */
-  Anchor lowestWithin(long from, long to) {
+  Landmark lowestWithin(long from, long to) {
     long[] lowest = {from, Long.MAX_VALUE};
     scan(
         from,
@@ -143,13 +159,13 @@ final class Anchors {
             lowest[1] = hash;
           }
         });
-    return to - from < WINDOW ? new Anchor(from, 0, false) : anchor(lowest[0], lowest[1]);
+    return to - from < WINDOW ? new Landmark(from, 0, false) : at(lowest[0], lowest[1]);
   }
 
-  private Anchor anchor(long position, long hash) {
+  private Landmark at(long position, long hash) {
     long forward = genome.window(position);
     boolean flipped = (Bases.reverseComplement(forward) & MIDDLE) < (forward & MIDDLE);
-    return new Anchor(position, hash, flipped);
+    return new Landmark(position, hash, flipped);
   }
 
   /** Visits the 32-mers whose middle has this many complementary pairs, with their hashes. */

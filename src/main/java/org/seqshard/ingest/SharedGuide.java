@@ -1,0 +1,58 @@
+package org.seqshard.ingest;
+
+import com.google.common.primitives.Ints;
+import java.time.Duration;
+import java.util.Comparator;
+import org.seqshard.catalog.Catalog;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.index.bins.Guide;
+import org.seqshard.index.bins.LandmarkTable;
+import org.seqshard.wire.HomesReply;
+import org.seqshard.wire.HomesRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has all nodes cut by one table, that of the first live node by name. If that node fails, this
+ * node's own serves. A second table costs only the text that one more genome's anchors would.
+ */
+record SharedGuide(Catalog catalog, NodeCalls calls, LandmarkTable own) implements Guide {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedGuide.class);
+
+  /** Allows for a first handshake between two busy nodes. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  @Override
+  public int[] homes(int[] landmarks, int[] proposed) {
+    String self = catalog.self().getNode();
+    String keeper =
+        catalog.current().nodes().keySet().stream()
+            .filter(node -> !calls.isGone(node))
+            .min(Comparator.naturalOrder())
+            .orElse(self);
+    if (!keeper.equals(self)) {
+      var request =
+          HomesRequest.newBuilder()
+              .addAllLandmarks(Ints.asList(landmarks))
+              .addAllProposed(Ints.asList(proposed))
+              .build();
+      try {
+        return Ints.toArray(
+            calls
+                .call(keeper, stub -> stub.withDeadlineAfter(PATIENCE).findHomes(request))
+                .getHomesList());
+      } catch (SeqshardException e) {
+        LOG.info("An upload is cut without the landmarks of {}: {}", keeper, e.getMessage());
+      }
+    }
+    return own.homes(landmarks, proposed);
+  }
+
+  /** Answers another node. */
+  HomesReply answer(HomesRequest request) {
+    int[] homes =
+        own.homes(
+            Ints.toArray(request.getLandmarksList()), Ints.toArray(request.getProposedList()));
+    return HomesReply.newBuilder().addAllHomes(Ints.asList(homes)).build();
+  }
+}
