@@ -30,17 +30,24 @@ import org.seqshard.synth.CohortSpec;
  * In how many families a cohort of 50 Mb genomes stores a single-copy 32-mer of its first sample,
  * flanks included. With the program's jars on the class path:
  *
- * <pre>java FamiliesPerLocus.java whole|fragmented SAMPLES TABLES</pre>
+ * <pre>java FamiliesPerLocus.java whole|fragmented SAMPLES KEEPERS NODES</pre>
  *
- * The samples take turns at the tables of landmarks; with 0, each is cut by its own anchors.
+ * The samples take turns at the nodes, and the nodes are dealt to keepers that do not know of each
+ * other. With no keeper, each sample is cut by its own anchors.
  */
 public class FamiliesPerLocus {
   public static void main(String[] args) throws IOException {
     var cohort = new Cohort(new CohortSpec(1, 50_000_000, 5, args[0].equals("fragmented"), false));
     int samples = Integer.parseInt(args[1]);
-    var tables = Stream.generate(LandmarkTable::new).limit(Integer.parseInt(args[2])).toList();
+    var keepers = Stream.generate(LandmarkTable::new).limit(Integer.parseInt(args[2])).toList();
+    var nodes = Stream.generate(LandmarkTable::new).limit(Integer.parseInt(args[3])).toList();
     IntFunction<Guide> guides =
-        sample -> tables.isEmpty() ? new LandmarkTable() : tables.get(sample % tables.size());
+        sample -> {
+          int node = sample % nodes.size();
+          return keepers.isEmpty()
+              ? new LandmarkTable()
+              : asking(nodes.get(node), keepers.get(node % keepers.size()));
+        };
 
     Map<Long, Set<Integer>> families = new HashMap<>();
     var repeated = new LongHashSet();
@@ -79,6 +86,11 @@ public class FamiliesPerLocus {
           counts[counts.length * 99 / 100],
           counts.length);
     }
+  }
+
+  static Guide asking(LandmarkTable own, Guide keeper) {
+    return (landmarks, proposed) ->
+        own.homes(landmarks, own.knows(landmarks) ? proposed : keeper.homes(landmarks, proposed));
   }
 
   static List<BinText> bins(Cohort cohort, int sample, Guide guide) {

@@ -99,11 +99,14 @@ final class Revision {
 
   /** Two uploads of one genome may be cut differently, and a new track fits only its own cut. */
   private static boolean canKeepText(Change.Sample sample, SampleRecord old, Upload genome) {
-    return old.getCut().equals(genome.getFile().getName())
-        || (old.getDigest().equals(genome.getDigest())
-            && sample.tracks().entrySet().stream()
-                .allMatch(
-                    track -> isSame(old.getTracksMap().get(track.getKey()), track.getValue())));
+    return old.getDigest().equals(genome.getDigest())
+        && sample.tracks().entrySet().stream()
+            .allMatch(track -> fits(old, track.getKey(), track.getValue()));
+  }
+
+  private static boolean fits(SampleRecord sample, String track, String receipt) {
+    return isSame(sample.getTracksMap().get(track), receipt)
+        || Receipts.parse(receipt, FileKind.STAGED_TRACK).getCut().equals(sample.getCut());
   }
 
   /**

@@ -13,14 +13,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has all nodes cut by one table, that of the first live node by name. If that node fails, this
- * node's own serves. A second table costs only the text that one more genome's anchors would.
+ * Has all nodes cut alike. A node asks the keeper, the first live node by name, about text that is
+ * new to it, and remembers the answer. So the keeper is seldom asked, and the next one probably
+ * knows the same homes.
  */
 record SharedGuide(Catalog catalog, NodeCalls calls, LandmarkTable own) implements Guide {
   private static final Logger LOG = LoggerFactory.getLogger(SharedGuide.class);
 
   /** Allows for a first handshake between two busy nodes. */
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   @Override
   public int[] homes(int[] landmarks, int[] proposed) {
@@ -30,22 +31,23 @@ record SharedGuide(Catalog catalog, NodeCalls calls, LandmarkTable own) implemen
             .filter(node -> !calls.isGone(node))
             .min(Comparator.naturalOrder())
             .orElse(self);
-    if (!keeper.equals(self)) {
-      var request =
-          HomesRequest.newBuilder()
-              .addAllLandmarks(Ints.asList(landmarks))
-              .addAllProposed(Ints.asList(proposed))
-              .build();
-      try {
-        return Ints.toArray(
-            calls
-                .call(keeper, stub -> stub.withDeadlineAfter(PATIENCE).findHomes(request))
-                .getHomesList());
-      } catch (SeqshardException e) {
-        LOG.info("An upload is cut without the landmarks of {}: {}", keeper, e.getMessage());
-      }
+    if (keeper.equals(self) || own.knows(landmarks)) {
+      return own.homes(landmarks, proposed);
     }
-    return own.homes(landmarks, proposed);
+    var request =
+        HomesRequest.newBuilder()
+            .addAllLandmarks(Ints.asList(landmarks))
+            .addAllProposed(Ints.asList(proposed))
+            .build();
+    try {
+      HomesReply reply =
+          calls.call(keeper, stub -> stub.withDeadlineAfter(PATIENCE).findHomes(request));
+      return own.homes(landmarks, Ints.toArray(reply.getHomesList()));
+    } catch (SeqshardException e) {
+      LOG.info("An upload is cut without the landmarks of {}: {}", keeper, e.getMessage());
+      // Not remembered, or this node would differ from the others for good.
+      return proposed;
+    }
   }
 
   /** Answers another node. */

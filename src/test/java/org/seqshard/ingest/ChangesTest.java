@@ -120,40 +120,88 @@ class ChangesTest {
 
   @Test
   void everyNodeCutsByOneTableUntilAPurge() {
-    cluster.load(List.of(first));
+    var _ = cutAt(keeper(), first);
+    String guided = cutAt(keeper(), second);
 
-    String guided = cutAt(0, second);
+    cluster.nodes.forEach(node -> assertEquals(guided, cutAt(node, second)));
+    assertEquals(List.of(), keeper().loads.purge(false, 0, Optional.empty()).problems());
+    cluster.nodes.forEach(node -> assertNotEquals(guided, cutAt(node, second)));
+  }
 
-    assertEquals(guided, cutAt(1, second));
-    assertEquals(guided, cutAt(2, second));
-    assertEquals(List.of(), cluster.nodes.getFirst().loads.purge(false, 0).problems());
-    assertNotEquals(guided, cutAt(0, second));
+  @Test
+  void nodeRemembersTheKeepersAnswersButNotItsOwnGuesses() {
+    var _ = cutAt(keeper(), first);
+    String guided = cutAt(keeper(), second);
+    LoadCluster.Node node = lastByName();
+
+    cutOffTheKeeper();
+    assertNotEquals(guided, cutAt(node, second));
+    cluster.beforeCall = _ -> {};
+    assertEquals(guided, cutAt(node, second));
+    cutOffTheKeeper();
+    assertEquals(guided, cutAt(node, second));
+  }
+
+  @Test
+  void nextKeeperPassesOnWhatTheDeadOneTaughtIt() {
+    var _ = cutAt(keeper(), first);
+    LoadCluster.Node dying = keeper();
+    List<LoadCluster.Node> others = new ArrayList<>(cluster.nodes);
+    others.removeAll(List.of(dying, lastByName()));
+    var _ = cutAt(others.getFirst(), first);
+    String guided = cutAt(dying, second);
+
+    dying.kill();
+
+    assertEquals(guided, cutAt(lastByName(), second));
   }
 
   @Test
   void genomeThatIsCutAnotherWayIsStillARepeatAndTakesNewTracks() {
-    cluster.load(List.of(first, second));
-    LoadCluster.Node node =
-        Collections.max(cluster.nodes, Comparator.comparing(candidate -> candidate.name));
+    var both = List.of(keeper().upload(first), keeper().upload(second));
+    cluster.commit(new Change(both, false, null));
+    LoadCluster.Node node = lastByName();
+    cutOffTheKeeper();
+    Change.Sample again = node.upload(second);
+    assertNotEquals(cluster.catalog.state().dataset().sample(second.name()).getCut(), cut(again));
+
+    assertEquals(new Outcome(1, false), cluster.commit(new Change(List.of(again), true, null)));
+    assertEquals(new Outcome(1, false), cluster.commit(new Change(List.of(again), false, null)));
+
+    SampleInput revised = withGenes(second, second.tracks().get(Cohort.PEAK));
+    var change = new Change(List.of(node.upload(revised)), true, null);
+    assertEquals(new Outcome(2, true), cluster.commit(change));
+    cluster.assertHoldsExactly(List.of(first, revised));
+
+    // A track for the stored bins, beside a genome that is cut the other way.
+    Change.Sample whole = keeper().upload(second);
+    Map<String, String> tracks = new HashMap<>(whole.tracks());
+    var stored = new TrackTarget.OfSample(second.name());
+    tracks.put(Cohort.GENE, node.upload(second.tracks().get(Cohort.GENE), stored));
+    var mixed = new Change.Sample(second.name(), whole.genome(), second.tags(), null, tracks);
+    assertEquals(new Outcome(3, true), cluster.commit(new Change(List.of(mixed), true, null)));
+    cluster.assertHoldsExactly(List.of(first, second));
+  }
+
+  private LoadCluster.Node keeper() {
+    return Collections.min(cluster.nodes, Comparator.comparing(node -> node.name));
+  }
+
+  private LoadCluster.Node lastByName() {
+    return Collections.max(cluster.nodes, Comparator.comparing(node -> node.name));
+  }
+
+  private void cutOffTheKeeper() {
     cluster.beforeCall =
         call -> {
           if (call.method().equals("FindHomes")) {
             throw Status.UNAVAILABLE.asRuntimeException();
           }
         };
-    Change.Sample again = node.upload(second);
-    assertNotEquals(cluster.catalog.state().dataset().sample(second.name()).getCut(), cut(again));
-
-    assertEquals(new Outcome(1, false), cluster.commit(new Change(List.of(again), true, null)));
-
-    SampleInput revised = withGenes(second, second.tracks().get(Cohort.PEAK));
-    var change = new Change(List.of(node.upload(revised)), true, null);
-    assertEquals(new Outcome(2, true), cluster.commit(change));
-    cluster.assertHoldsExactly(List.of(first, revised));
   }
 
-  private String cutAt(int node, SampleInput sample) {
-    return cut(cluster.nodes.get(node).upload(sample));
+  private static String cutAt(LoadCluster.Node node, SampleInput sample) {
+    return cut(node.upload(sample));
   }
 
   private static String cut(Change.Sample sample) {

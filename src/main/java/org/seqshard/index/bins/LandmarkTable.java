@@ -2,6 +2,7 @@ package org.seqshard.index.bins;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A guide in memory, in which the first genome to bring some text decides its home. Thread-safe.
@@ -26,19 +27,35 @@ public final class LandmarkTable implements Guide {
 
   @Override
   public synchronized int[] homes(int[] landmarks, int[] proposed) {
-    int[] found = Arrays.stream(landmarks).map(homes::get).toArray();
+    int[] found = lookUp(landmarks);
+    for (int i : newText(found)) {
+      learn(landmarks[i], proposed[i]);
+      found[i] = homes.get(landmarks[i]);
+    }
+    return found;
+  }
+
+  /** Whether these consecutive landmarks are all of known text or its variants. */
+  public synchronized boolean knows(int[] landmarks) {
+    return newText(lookUp(landmarks)).length == 0;
+  }
+
+  private int[] lookUp(int[] landmarks) {
+    return Arrays.stream(landmarks).map(homes::get).toArray();
+  }
+
+  /** The indexes within long stretches of landmarks that have no home. */
+  private static int[] newText(int[] found) {
+    var indexes = IntStream.builder();
     for (int from = 0, to = 0; from < found.length; from = ++to) {
       while (to < found.length && found[to] == NOWHERE) {
         to++;
       }
       if (to - from >= Math.min(NEW_TEXT_LANDMARKS, found.length)) {
-        for (int i = from; i < to; i++) {
-          learn(landmarks[i], proposed[i]);
-          found[i] = homes.get(landmarks[i]);
-        }
+        IntStream.range(from, to).forEach(indexes);
       }
     }
-    return found;
+    return indexes.build().toArray();
   }
 
   /** A full table starts again, or unrelated genomes would shut out all later cohorts. */
