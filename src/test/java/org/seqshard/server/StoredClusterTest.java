@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.seqshard.client.Call;
 import org.seqshard.client.Client;
 import org.seqshard.client.Loader;
 import org.seqshard.client.Progress;
+import org.seqshard.formats.Amendment;
 import org.seqshard.formats.SampleInput;
 import org.seqshard.formats.SampleSheet;
 import org.seqshard.gateway.Search;
@@ -39,7 +41,7 @@ import org.seqshard.wire.CatalogImage;
  * Every release reads what earlier ones wrote. {@code src/test/stored-cluster/write} adds a folder.
  */
 @ParameterizedClass
-@ValueSource(strings = "0.1.0")
+@ValueSource(strings = {"0.1.0", "0.1.0-landmarks"})
 class StoredClusterTest {
   private static final Path STORED = Path.of("src/test/stored-cluster");
   private static final String TOKEN = "only-for-the-stored-test-cluster-0123456789";
@@ -95,10 +97,13 @@ class StoredClusterTest {
           client.send(Call.post("/v1/check")).json(ClusterCheck.Report.class).problems());
       assertEquals(new Outcome(2, false), Loader.load(client, samples("version-4")));
 
-      // A new sample tiled against the stored text, and a new track in a stored sample's bins.
+      // A new track in a stored sample's bins, and a new sample beside the stored text.
+      List<SampleInput> later = samples("later");
+      var tracks = new Amendment("B", null, Map.of(), later.get(1).tracks());
       assertEquals(
-          new Outcome(5, true), Loader.load(client, samples("later"), true, Progress.SILENT));
-      assertAnswers(client, "5", samples("later"));
+          new Outcome(5, true), Loader.amend(client, List.of(tracks), false, Progress.SILENT));
+      assertEquals(new Outcome(6, true), Loader.load(client, later, true, Progress.SILENT));
+      assertAnswers(client, "6", later);
     }
   }
 
