@@ -10,9 +10,10 @@ public interface Guide {
   int NOWHERE = 0;
 
   /**
+   * Returns the home of each landmark.
+   *
    * @param landmarks the hashes of consecutive landmarks
    * @param proposed the home that the genome's own anchors would give each
-   * @return the home of each
    */
   int[] homes(int[] landmarks, int[] proposed);
 }
