@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
@@ -35,6 +36,9 @@ public final class GenomeStager {
   /** Bounds the heap that bins and landmarks take: 17 Gb at a radius of 16 kb. */
   private static final long MOST_RADII = 1 << 20;
 
+  /** The genomes that one process is cutting share that bound. */
+  private static final Semaphore RADII = new Semaphore((int) MOST_RADII, true);
+
   /** The digest covers headers and letters, whatever their compression and line breaks. */
   public record Staged(FileRef file, long contigs, long bases, ByteString digest) {}
 
@@ -55,7 +59,13 @@ public final class GenomeStager {
         var table = new Spill(store.folder())) {
       form.read(raw, fileName, pieces::add);
       PackedGenome genome = pieces.finish();
-      BinCutter.cut(genome, radius, guide, table);
+      int radii = (int) (genome.length() / radius);
+      RADII.acquireUninterruptibly(radii);
+      try {
+        BinCutter.cut(genome, radius, guide, table);
+      } finally {
+        RADII.release(radii);
+      }
       FileRef file = write(genome, table.read(), store);
       return new Staged(file, genome.contigs().size(), genome.length(), genome.digest());
     }
