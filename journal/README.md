@@ -9,6 +9,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [why-this-index](why-this-index.md) | one sparse suffix array over the distinct text |
 | [partitioning](partitioning.md) | suffix ranges against a local FM-index |
 | [why-these-bins](why-these-bins.md) | how genomes are cut |
+| [landmarks](landmarks.md) | keeping one locus in one family as the cohort grows |
 | [tiling](tiling.md) | how a bin finds its text in a dictionary |
 | [span-layout](span-layout.md) | how spans are stored |
 | [suffix-entries-and-seeds](suffix-entries-and-seeds.md) | entries, seeds and the stride |

@@ -12,7 +12,7 @@ Only the third was built; the others were set aside on paper.
 2. **Rebuild only the sample's families, under new keys**, as first designed. A genome has a bin in nearly every family of its species, so that is nearly everything. Every other sample's directory and regions would need the new keys too.
 3. **Tile every range again** from the bins that remain, with the ordinary build, and replace all files of both indexes in one commit. Keys stay the same, so directories and regions are merely merged.
 
-The third has no logic of its own to get wrong, and it gives the strongest check we could think of. `PurgeTest` shows that the bin ranges' files after a purge are byte for byte those of a cluster that never had the sample, and that the suffix array has the same number of entries. Since genomes are [cut by a shared table](why-these-bins.md#what-it-costs), that holds only for a sample that taught the table nothing. It costs a tiling of the whole cohort, and every earlier version. These are single runs, with three nodes on three cores of a busy machine:
+The third has no logic of its own to get wrong, and it gives the strongest check we could think of. `PurgeTest` shows that the bin ranges' files after a purge are byte for byte those of a cluster that never had the sample, and that the suffix array has the same number of entries. Since genomes are [cut by a shared table](landmarks.md#what-it-costs), that holds only for a sample that taught the table nothing. A purge costs a tiling of the whole cohort, and every earlier version. These are single runs, with three nodes on three cores of a busy machine:
 
 | cohort | wait, s | CPU, s |
 | --- | --- | --- |

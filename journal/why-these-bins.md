@@ -10,7 +10,7 @@ The first wrong guesses are those of the one-process sketch made before this cod
 - **Store bins as they come.** Contigs on random strands doubled the dictionary; hence the flip bit.
 - **Wider bins are better.** A 128 kb radius gained nothing on whole chromosomes and lost 75% on 100 kb contigs.
 
-The figures below come from `experiments/bin-radii/BinRadii.java`, one run each; sizes do not vary between runs. "Whole" and "fragmented" are 64 synthetic genomes of 10 Mb. *S. aureus* is five strains and one draft assembly.
+The figures below come from `experiments/bin-radii/BinRadii.java`, one run each, when every genome was still cut by its own anchors; sizes do not vary between runs. "Whole" and "fragmented" are 64 synthetic genomes of 10 Mb. *S. aureus* is five strains and one draft assembly.
 
 ## The radius
 
@@ -39,7 +39,7 @@ We took 32 bases for granted, since that is the tiler's window. That was wrong. 
 
 The real strains show no gain; we did not find out why. We chose 20 because of the palindrome below, which fixes four bases: 16 would leave 8 million distinct anchors for the 12 million eligible places of a human genome, so most would be shared by unrelated places.
 
-The loss is smaller but still there. Next we would let a bin whose anchor is new ask whether its runner-up 32-mer already has a family. That needs a look-up at upload time, where today there is none.
+The loss was smaller but still there. A [table of landmarks](landmarks.md) later removed most of it.
 
 ## Contig ends
 
@@ -55,13 +55,13 @@ We expected the odds rule to save more text than 1%. It stays because it also se
 
 ## Repeats and ploidy
 
-A fixed limit of two copies would leave a tetraploid with no anchors. The limit is twice the median count of the genome's own sampled 32-mers, and at most 16. Counts are per genome, so an upload needs nothing from the cluster. A test shows that one, two and four copies of a genome get the same families.
+A fixed limit of two copies would leave a tetraploid with no anchors. The limit is twice the median count of the genome's own sampled 32-mers, and at most 16. Counts are per genome, so they need nothing from the cluster. A test shows that one, two and four copies of a genome get the same families.
 
 A family that takes more than 32 radii from one sample spills to another key. There is no spill across samples, since the key is fixed before the dictionary's size is known. That leaves the limit of 2^28 distinct bases a family.
 
 ## Doing it in a small heap, quickly
 
-Letters are packed into scratch space as they arrive. Only hashes under a threshold can win, about four a radius, so only those are counted. At `d823cd8`, four genomes of 3 Gb, each one contig, loaded on two nodes in 240 s, with at most 191 MB of heap in use after any marking cycle. Their exports were equal to the input, and 2,077,491 hits, 601,921 of them past 2^31, were equal to the reference.
+Letters are packed into scratch space as they arrive. Only hashes under a threshold can win, then about four a radius, so only those are counted. At `d823cd8`, four genomes of 3 Gb, each one contig, loaded on two nodes in 240 s, with at most 191 MB of heap in use after any marking cycle. Their exports were equal to the input, and 2,077,491 hits, 601,921 of them past 2^31, were equal to the reference.
 
 Hashing every position was a third of an upload's profile. Now only 32-mers with an 8-base palindrome in the middle are hashed. The test is the same on both strands and runs on a word at a time. Staging 50 Mb fell from 3.17–3.26 ns a base (`ad8d443`) to 2.05–2.33, in three side-by-side pairs on a busy machine.
 

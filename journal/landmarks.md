@@ -1,0 +1,81 @@
+# Landmarks
+
+## The problem
+
+Each genome was [cut by its own anchors](why-these-bins.md). A variant that made or broke an anchor sent some 30 kb of known text to a new family. Rare variants never stop coming, so at 3,000 samples a single-copy locus lay in six families. Each copy costs dictionary text, suffix entries, a repeat's candidates, and often a call to one more node.
+
+## Options
+
+1. **Shorter anchors.** Done earlier; below 20 bases they are no longer unique in a human genome.
+2. **Fold rare families into their main one** during a merge. A sample's directory and regions name its keys, so those would be rewritten in other ranges. Not built.
+3. **One table, asked by every upload** (`3c4048e`). About eight *landmarks* a radius are looked up in a table on one node, the keeper. The first genome to bring some text decides their families. An upload sends and receives 12 bytes a landmark: by arithmetic 0.3 MB at 50 Mb and 18 MB at 3 Gb, all through one node and outside the pacing of loads. When the keeper dies, a new table begins.
+4. **The same, with a copy on each node** (kept). A node asks only if it finds eight unknown landmarks in a row. For related genomes that is about once, and the next keeper usually has the same table.
+5. **Store the table** with the index. It would outlast a restart of everything, but needs a file kind, backup and purge. Not built, since a second table costs little.
+
+Any answer of a table gives a valid cut. A test cuts genomes by random answers and checks that the bins still tile them.
+
+## Families that hold one locus
+
+`experiments/bin-radii/FamiliesPerLocus.java` follows 13,679 single-copy 32-mers through genomes of 50 Mb, flanks included. Cells are the mean and, in brackets, the p99, from one run each. "Own anchors" is the new code with an empty table for each genome.
+
+| samples | 64 | 200 | 1,000 | 3,000 |
+| --- | --- | --- | --- | --- |
+| own anchors | 1.71 (5) | 2.16 (6) | 3.64 (12) | 6.04 (20) |
+| one table | 1.10 (2) | 1.13 (2) | 1.27 (4) | |
+| **copies on 100 nodes** | 1.10 (2) | 1.14 (2) | 1.27 (4) | 1.48 (6) |
+| five keepers that never meet | 1.26 (3) | 1.30 (3) | 1.44 (4) | |
+| fragmented, own anchors | 2.44 (6) | 3.36 (9) | 5.45 (16) | |
+| **fragmented, copies on 100 nodes** | 1.14 (2) | 1.24 (3) | 1.44 (4) | |
+
+We feared that a race on an empty cluster, or a lost table, would spoil the gain. A race does not, since the keeper takes one request at a time. Five separate tables lose a fourteenth of it at 1,000 samples. The count still grows slowly; we think that broken landmarks move the edges of bins, but did not check.
+
+Dictionary in genomes, from `BinRadii.java`, before and after:
+
+| radius | 64 whole, 10 Mb | 64 fragmented | six real *S. aureus* |
+| --- | --- | --- | --- |
+| 8 kb | 2.71, 1.96 | 3.19, 2.00 | |
+| **16 kb** | 2.57, 1.87 | 3.41, 1.95 | 3.22, 2.39 |
+| 32 kb | 2.65, 1.82 | 3.90, 2.00 | |
+
+The real strains gain too, which they did not from shorter anchors. The radius now hardly matters, and stays.
+
+## In a cluster
+
+`experiments/bin-radii/cohort-cost.sh` starts five senders at once on an empty cluster, then runs censuses. No checked answer was wrong.
+
+With 2,000 related genomes of 50 Mb, eight nodes on an idle 32-core machine and 1,000 censuses a second, there were three alternating runs. **Two of the old code's runs passed our time limit of 180 s** after their load, so its other figures are from one run.
+
+| | own anchors (`59ea862`) | landmarks |
+| --- | --- | --- |
+| load, s | 145, 125, 124 | 100, 102, 97 |
+| Mb a CPU second of the nodes | 45, 51, 53 | 56, 55, 58 |
+| bins, bytes a base | 0.0185 | 0.0163 to 0.0167 |
+| suffixes, bytes a base | 0.0146 | 0.0086 |
+| p50 / p99 of all censuses, ms | 5.2 / 26 | 3.6 to 3.8 / 18 to 19 |
+| p50 of a repeat in promoters, ms | 23 | 14 to 15 |
+| p50 of a repeat in genes, ms | 32 | 21 to 23 |
+| nodes' CPU a census, ms | 13.8 | 9.8, 8.3, 10.6 |
+
+The last row was taken 20 s after the load, on nodes without the ahead-of-time cache. It includes whatever they still compiled and merged, and is several times a warm node's figure.
+
+These are single runs of three nodes on four cores of a shared machine, at 300 censuses a second, before and after. The old code ran twice on the unrelated cohort.
+
+| | 1,000 fragmented | 10 unrelated |
+| --- | --- | --- |
+| load, s | 128, 113 | 34 and 28, 31 |
+| bins, bytes a base | 0.0239, 0.0215 | 0.3458, 0.3457 |
+| suffixes, bytes a base | 0.0259, 0.0126 | 2.972, 2.973 |
+| p50 of all censuses, ms | 2.2, 1.5 | 1.5 and 1.3, 1.7 |
+| p50 of a repeat in promoters, ms | 11.1, 5.9 | 3.0 and 2.6, 2.9 |
+| nodes' CPU a census, ms | 8.2, 7.5 | 4.1 and 3.2, 2.9 |
+
+On 25 one-core machines, option 3 stored 9,000 genomes in 7.53 GB of bins and 2.52 GB of suffixes, where there had been 8.2 and 4.2. That is one run, and other changes lie between the two.
+
+## What it costs
+
+- **A purge leaves a trace of a founder.** The remaining samples are tiled again but not cut again. If the purged genome was the first to bring some text, their edges and 20-bit keys there still follow its anchors. No sequence remains, but someone with the files and that genome could tell that it had been uploaded. Curing that would take a new cut of every sample and its regions. A purge does empty every node's table.
+- **A cut is no longer a function of the genome.** A repeated load or replacement is recognised by its digests alone. A replacement that brings a new track, dealt into another cut of the same genome, stores the genome again. Index sizes vary by a few percent with the order of arrival.
+- **Heap.** There are twice as many landmarks as there were candidates for anchors. Staging one random genome of 3 Gb took a heap of under 64 MB, and now takes 96 with its table; it fails in 80. So the genomes that a node is cutting now share a bound of 17 Gb, and eight such uploads at once ran in 448 MB. Each node that takes uploads keeps a table of up to 32 MiB.
+- **A wait.** A keeper that is up but does not answer costs 10 s for each 130 Mb of text that is new to the node. A dead one is passed over 4 s after it is seen to be down.
+- **Keys changed.** Files keep their format, and samples stored earlier still answer and take tracks. But new genomes share no text with them.
+- A table holds 3 million landmarks, which is 6 Gb at the default radius. A larger genome overflows it, and should fare about as it did with its own anchors; that was not run. Nor was a cohort of 3 Gb genomes.
