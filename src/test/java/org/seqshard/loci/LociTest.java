@@ -34,6 +34,7 @@ import org.seqshard.table.RowSource;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.Measure;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Source;
 
@@ -63,6 +64,27 @@ class LociTest {
             HashMultiset.create(BruteForce.rows(cohort, scan)),
             rows(loci.scan(scan)),
             () -> "seed " + seed + ", halo " + cohort.halo + ": " + scan);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void pairsCountedWithoutListingThemEqualBruteForce(long seed) {
+    var random = new Random(seed);
+    var cohort = new RandomCohort(random);
+    try (Loci loci = load(cohort, random)) {
+      var scan = Scan.newBuilder().setSamples(Dataset.toBytes(loci.dataset().allIds()));
+      scan.addMeasures(Measure.COUNT).addOutputsBuilder().setField(Field.SAMPLE);
+      scan.getLeftBuilder().getRegionsBuilder().addTracks("peak");
+      scan.getJoinBuilder().getRightBuilder().getRegionsBuilder().addTracks("gene");
+      for (int i = 0; i < 20; i++) {
+        scan.getJoinBuilder().setFit(new RandomScans(cohort, random).fit());
+
+        assertEquals(
+            HashMultiset.create(BruteForce.rows(cohort, scan.build())),
+            rows(loci.scan(scan.build())),
+            () -> "seed " + seed + ": " + scan);
       }
     }
   }

@@ -138,7 +138,7 @@ record RandomScans(RandomCohort cohort, Random random) {
     long edge = cohort.halo + random.nextInt(-1, 2) - pick(List.of(0L, 12L));
     return Fit.newBuilder()
         .setRelationValue(Math.min(Fit.Relation.NEAR_VALUE, random.nextInt(5)))
-        .setDistance(pick(List.of(0L, edge, edge, random.nextLong(150), Long.MAX_VALUE)))
+        .setDistance(pick(List.of(-1L, 0L, edge, edge, random.nextLong(150), Long.MAX_VALUE)))
         .setStrandsValue(Math.max(0, random.nextInt(-2, 3)))
         .build();
   }

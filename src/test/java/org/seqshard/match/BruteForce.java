@@ -153,7 +153,8 @@ record BruteForce(LoadedRanges loaded, Scan scan) {
           case INSIDE -> b.start() <= a.start && a.end() <= b.end();
           case CONTAINS -> a.start <= b.start() && b.end() <= a.end();
           case OVERLAPPING -> a.start < b.end() && b.start() < a.end();
-          default -> Math.max(a.start - b.end(), b.start() - a.end()) <= fit.getDistance();
+          default ->
+              Math.max(0, Math.max(a.start - b.end(), b.start() - a.end())) <= fit.getDistance();
         };
   }
 }

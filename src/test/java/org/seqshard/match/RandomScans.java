@@ -112,7 +112,7 @@ record RandomScans(LoadedRanges loaded, Random random, int halo) {
   private Fit fit() {
     var fit = Fit.newBuilder().setRelationValue(random.nextBoolean() ? 0 : random.nextInt(4));
     if (fit.getRelation() == Fit.Relation.NEAR) {
-      fit.setDistance(pick(List.of(0, 1, 40, 900)));
+      fit.setDistance(pick(List.of(-1, 0, 1, 40, 900)));
     }
     return fit.setStrandsValue(random.nextInt(4) == 0 ? random.nextInt(3) : 0).build();
   }

@@ -53,6 +53,9 @@ final class PairCounter {
     long pairs = 0;
     for (int a = as.firstRegionOf(aList); a < aEnd && as.starts[a] <= lastOwned; a++) {
       window.aim(as.starts[a], as.ends[a], Strand.NONE);
+      if (!window.allows(Strand.NONE.code())) {
+        return 0;
+      }
       // The later start must be the bin's own.
       long minStart = as.starts[a] < 0 ? Math.max(window.minStart(), 0) : window.minStart();
       long maxStart = Math.min(window.maxStart(), lastOwned);
