@@ -35,6 +35,7 @@ final class ClientConnection implements ConnectionContext {
   private final DataReader reader = DataReader.create(this::read);
   private @Nullable CompletableFuture<byte @Nullable []> readAhead;
   private boolean fresh = true;
+  private boolean http10;
   private long reads;
 
   /** Clients have no certificates, and Helidon would learn so by an exception in each request. */
@@ -63,6 +64,10 @@ final class ClientConnection implements ConnectionContext {
 
   static ClientConnection ofThisThread() {
     return CURRENT.get();
+  }
+
+  boolean isHttp10() {
+    return http10;
   }
 
   /** Runs the action if the client hangs up. Only for a request whose body has been read. */
@@ -113,7 +118,10 @@ final class ClientConnection implements ConnectionContext {
       // Helidon has already read some bytes to tell the protocol.
       DataReader first = helidon.dataReader();
       first.ensureAvailable();
-      return first.readBytes(first.available());
+      byte[] bytes = first.readBytes(first.available());
+      byte[] upgraded = Http10.upgraded(bytes);
+      http10 = upgraded != null;
+      return upgraded != null ? upgraded : bytes;
     }
     if (++reads % 256 == 0 && reader.available() > LARGEST_CHUNK_BYTES) {
       return null;

@@ -3,6 +3,7 @@ package org.seqshard.server.http;
 import io.helidon.http.Header;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
+import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.Handler;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
@@ -80,11 +81,20 @@ final class Dispatcher implements Handler {
     if (failure != null) {
       Failures.send(failure, exchange, response);
     }
+    // Helidon would say that it closes, and then wait for the client to do so.
+    if (exchange.bodyRead() && request.headers().containsToken(HeaderValues.CONNECTION_CLOSE)) {
+      throw new CloseConnectionException("The client asked for the connection to be closed.");
+    }
   }
 
   private void authorize(Route route, ServerRequest request, Exchange exchange) {
     if (route.access() == Access.ANYONE) {
       return;
+    }
+    if (ClientConnection.ofThisThread().isHttp10()) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "Use HTTP/1.1, since HTTP/1.0 cannot tell a whole answer from a broken one. In nginx, set proxy_http_version 1.1.");
     }
     String header = request.headers().value(HeaderNames.AUTHORIZATION).orElse("");
     if (!header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {

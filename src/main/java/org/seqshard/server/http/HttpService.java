@@ -1,9 +1,11 @@
 package org.seqshard.server.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +56,7 @@ public final class HttpService implements AutoCloseable {
             .address(port.address.getAddress())
             .port(port.address.getPort())
             .shutdownHook(false)
-            .maxTcpConnections(CONNECTIONS)
+            .maxTcpConnections(mostConnections())
             // Helidon's NIO sockets have no read timeout, and write 8 KB at a time.
             .useNio(false)
             .connectionOptions(socket -> socket.tcpNoDelay(true).readTimeout(Duration.ofMinutes(2)))
@@ -67,6 +69,13 @@ public final class HttpService implements AutoCloseable {
     server = config.build();
     everyTick(() -> dispatcher.openExchanges().forEach(Exchange::inspect));
     everyTick(audit::flush);
+  }
+
+  /** Helidon shuts its port for good if it cannot accept, as when no file can be opened. */
+  private static int mostConnections() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int) Math.min(CONNECTIONS, system.getMaxFileDescriptorCount() / 2)
+        : CONNECTIONS;
   }
 
   /** Starts listening, unless that has been done or the service is closed. */

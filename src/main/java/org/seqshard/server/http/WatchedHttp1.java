@@ -32,7 +32,8 @@ final class WatchedHttp1 implements ServerConnectionSelector {
 
   @Override
   public Support supports(BufferData data) {
-    return http1.supports(data);
+    boolean old = Http10.upgraded(data.readBytes()) != null;
+    return old ? Support.SUPPORTED : http1.supports(data.rewind());
   }
 
   @Override

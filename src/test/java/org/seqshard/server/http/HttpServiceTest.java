@@ -112,6 +112,32 @@ class HttpServiceTest {
     }
   }
 
+  @Test
+  void healthCheckOverHttp10IsAnswered() throws IOException {
+    serve(Access.ANYONE, exchange -> exchange.sendJson(List.of("alive")));
+
+    String reply = replyToHttp10("");
+
+    assertTrue(reply.startsWith("HTTP/1.1 200") && reply.endsWith("[\"alive\"]"), reply);
+  }
+
+  @Test
+  void queryOverHttp10IsToldWhatToUse() throws IOException {
+    serve(Access.READER, exchange -> exchange.sendJson(List.of()));
+
+    String reply =
+        replyToHttp10("Host: node\r\nConnection: close\r\nAuthorization: Bearer ann\r\n");
+
+    assertTrue(reply.startsWith("HTTP/1.1 400") && reply.contains("Use HTTP/1.1"), reply);
+  }
+
+  private String replyToHttp10(String headers) throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), service.port())) {
+      socket.getOutputStream().write(("POST /it HTTP/1.0\r\n" + headers + "\r\n").getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8).strip();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 262_144, 262_145, 3_000_000})
   void bodyOfAnySizeComesBackWhole(int size) {
