@@ -114,6 +114,26 @@ One later run of `bench peers --only repeats`, with one sample checked against b
 
 The client adds 42 ns a row. The seek alone takes 150 to 220 ns a candidate, which is all that 5 ns a hit allows.
 
+## Cheaper rows
+
+Half of a listed row's cost is in moving it, so we tried each stage. Two clusters, one with the change, shared six cores of a busy machine and answered the 20 repeats (7.4 million rows) in turn, a second at a time. Identical builds were not run as a pair, and differences under 3% may be noise. Bowtie took 3,500 ns a hit that day, against 5,700 on the day of the [published figures](../docs/performance.md), so only pairs compare.
+
+| Change | CPU, ms a query, before and after | Kept |
+| --- | --- | --- |
+| Text codes packed and unpacked in one pass, and short cells read from a padded table | nodes 712 and 699, 776 and 778; in the profile these steps fell from 15% to 10% | yes |
+| The client's selector thread queues a reply's buffers itself | client 210 and 172, 208 and 158 | yes |
+| Netty may write 256 KiB at once, not 64 | ran with the first row; the network threads' share stayed at 21 to 23% | no |
+| Room for two batches given at once | nodes 660 and 659, 687 and 683 | no |
+| Huge pages for the heap | nodes 638 and 647 | no |
+| The compiler may inline Netty's buffers and channels | nodes 654 and 638, 608 and 584; its cost to a fresh node was not measured | no |
+| Batches four times as large, not run as a pair | nodes 652 and 766 | no |
+
+The guess was that messages and wake-ups made the network threads' share. Larger batches did take it from 19% to 14%, and the query was no cheaper, perhaps because a batch no longer fitted the processor's cache. They would also move the borders of a listing's numbered parts, on which two builds must agree while a cluster is upgraded node by node.
+
+The client's change also halves its share of a short query, from 1.2 to 0.6 ms for the region join. A client that has uploaded goes back to worker threads, since reading an upload can block.
+
+What is left on the nodes is `match` 25%, network threads 19%, TSV 15%, writing to the client 14%, packing and unpacking 8%, and handing batches over 5%. Helidon copies each chunk twice more before it writes it, which is 4%. To try next: send the motif, strand and chrom once for all of a hit's carriers, and format them once. That shrinks three of those stages, but needs a new kind of column and a new version of the parts.
+
 ## Candidates and totals on their way
 
 A repeat in the whole stand-in has some 110,000 candidates, which all pass in and out of one gateway. At

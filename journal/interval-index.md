@@ -69,6 +69,8 @@ From the second row on, variants ran in turn in one process, each under its own 
 
 Listing and coverage gained nothing, and now pay for checks. Checks are a sixth of the counted join.
 
+The branch-free count read only a window's bounds, so it took `near(a, b, -1)`, which no pair meets, for `near(a, b, 0)`. The random tests had drawn no negative distance, and seldom a join that is only counted. They now do both.
+
 A track test on a dense track remembers the clear stretch around the last row that failed. That took 1.6 million variants against peaks from 86 to 60 ms.
 
 ### What is left, end to end
