@@ -8,7 +8,7 @@ Each genome was [cut by its own anchors](why-these-bins.md). A variant that made
 
 1. **Shorter anchors.** Done earlier; below 20 bases they are no longer unique in a human genome.
 2. **Fold rare families into their main one** during a merge. A sample's directory and regions name its keys, so those would be rewritten in other ranges. Not built.
-3. **One table, asked by every upload** (`3c4048e`). About eight *landmarks* a radius are looked up in a table on one node, the keeper. The first genome to bring some text decides their families. An upload sends and receives 12 bytes a landmark: by arithmetic 0.3 MB at 50 Mb and 18 MB at 3 Gb, all through one node and outside the pacing of loads. When the keeper dies, a new table begins.
+3. **One table, asked by every upload** (`d358dbc`). About eight *landmarks* a radius are looked up in a table on one node, the keeper. The first genome to bring some text decides their families. An upload sends and receives 12 bytes a landmark: by arithmetic 0.3 MB at 50 Mb and 18 MB at 3 Gb, all through one node and outside the pacing of loads. When the keeper dies, a new table begins.
 4. **The same, with a copy on each node** (kept). A node asks only if it finds eight unknown landmarks in a row. For related genomes that is about once, and the next keeper usually has the same table.
 5. **Store the table** with the index. It would outlast a restart of everything, but needs a file kind, backup and purge. Not built, since a second table costs little.
 
@@ -58,7 +58,21 @@ With 2,000 related genomes of 50 Mb, eight nodes on an idle 32-core machine and 
 
 The last row was taken 20 s after the load, on nodes without the ahead-of-time cache. It includes whatever they still compiled and merged, and is several times a warm node's figure.
 
-These are single runs of three nodes on four cores of a shared machine, at 300 censuses a second, before and after. The old code ran twice on the unrelated cohort.
+So the comparison was made again with 1,000 related genomes, a minute's warm-up and 500 censuses a second. The two builds ran side by side on a shared machine, each with three nodes on four cores, and swapped cores between the three runs.
+
+| | own anchors | landmarks |
+| --- | --- | --- |
+| load, s | 123, 130, 136 | 117, 122, 133 |
+| Mb a CPU second of the nodes | 136, 132, 126 | 144, 140, 129 |
+| bins, bytes a base | 0.0190 | 0.0168 to 0.0169 |
+| suffixes, bytes a base | 0.0198 | 0.0113 |
+| p50 of all censuses, ms | 1.31, 1.52, 1.77 | 1.33, 1.18, 1.36 |
+| p99 of all censuses, ms | 10.8, 11.3, 14.7 | 7.0, 7.0, 8.3 |
+| p50 of a repeat in promoters, ms | 9.0, 9.3, 10.7 | 5.8, 6.0, 7.0 |
+| p50 of a repeat in genes, ms | 14.3, 12.4, 17.7 | 6.6, 7.9, 7.8 |
+| nodes' CPU a census, ms | 2.53, 2.33, 4.07 | 1.90, 1.86, 2.02 |
+
+The next are single runs of three nodes on four cores of a shared machine, at 300 censuses a second, before and after. The old code ran twice on the unrelated cohort.
 
 | | 1,000 fragmented | 10 unrelated |
 | --- | --- | --- |
@@ -76,6 +90,6 @@ On 25 one-core machines, option 3 stored 9,000 genomes in 7.53 GB of bins and 2.
 - **A purge leaves a trace of a founder.** The remaining samples are tiled again but not cut again. If the purged genome was the first to bring some text, their edges and 20-bit keys there still follow its anchors. No sequence remains, but someone with the files and that genome could tell that it had been uploaded. Curing that would take a new cut of every sample and its regions. A purge does empty every node's table.
 - **A cut is no longer a function of the genome.** A repeated load or replacement is recognised by its digests alone. A replacement that brings a new track, dealt into another cut of the same genome, stores the genome again. Index sizes vary by a few percent with the order of arrival.
 - **Heap.** There are twice as many landmarks as there were candidates for anchors. Staging one random genome of 3 Gb took a heap of under 64 MB, and now takes 96 with its table; it fails in 80. So the genomes that a node is cutting now share a bound of 17 Gb, and eight such uploads at once ran in 448 MB. Each node that takes uploads keeps a table of up to 32 MiB.
-- **A wait.** A keeper that is up but does not answer costs 10 s for each 130 Mb of text that is new to the node. A dead one is passed over 4 s after it is seen to be down.
+- **A wait.** A keeper that is up but does not answer costs 10 s for each 130 Mb of text that is new to the node. A dead or paused one is passed over 4 s after it is seen to be down. With the keeper of an empty cluster paused, a small load took 13 s.
 - **Keys changed.** Files keep their format, and samples stored earlier still answer and take tracks. But new genomes share no text with them.
 - A table holds 3 million landmarks, which is 6 Gb at the default radius. A larger genome overflows it, and should fare about as it did with its own anchors; that was not run. Nor was a cohort of 3 Gb genomes.
