@@ -36,6 +36,7 @@ final class ClientConnection implements ConnectionContext {
   private @Nullable CompletableFuture<byte @Nullable []> readAhead;
   private boolean fresh = true;
   private boolean http10;
+  private boolean ended;
   private long reads;
 
   /** Clients have no certificates, and Helidon would learn so by an exception in each request. */
@@ -123,13 +124,14 @@ final class ClientConnection implements ConnectionContext {
       http10 = upgraded != null;
       return upgraded != null ? upgraded : bytes;
     }
-    if (++reads % 256 == 0 && reader.available() > LARGEST_CHUNK_BYTES) {
+    if (ended || (++reads % 256 == 0 && reader.available() > LARGEST_CHUNK_BYTES)) {
       return null;
     }
     try {
       var ahead = takeReadAhead();
       return ahead == null ? serverSocket().get() : ahead.get();
     } catch (UncheckedIOException | InterruptedException | ExecutionException e) {
+      ended = true;
       throw new ServerConnectionException("The connection ended.", e);
     }
   }

@@ -28,7 +28,7 @@ public final class Exchange {
   private static final int LARGEST_BODY_BYTES = 16 << 20;
 
   private static final Duration WATCHED_AFTER = Duration.ofMillis(200);
-  private static final Duration LONGEST_STALL = Duration.ofMinutes(2);
+  static final Duration LONGEST_STALL = Duration.ofMinutes(2);
 
   private final ServerRequest request;
   private final ServerResponse response;

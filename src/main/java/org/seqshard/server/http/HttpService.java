@@ -33,8 +33,12 @@ public final class HttpService implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("http-timer").daemon().factory());
 
-  /** Where to listen, and with what certificate if over TLS. */
-  public record Port(InetSocketAddress address, @Nullable Tls tls) {}
+  /** Where to listen, with what certificate if over TLS, and how long a read waits for a client. */
+  public record Port(InetSocketAddress address, @Nullable Tls tls, Duration longestSilence) {
+    public Port(InetSocketAddress address, @Nullable Tls tls) {
+      this(address, tls, Exchange.LONGEST_STALL);
+    }
+  }
 
   /**
    * Prepares the port, which is shut until {@link #open}.
@@ -59,7 +63,8 @@ public final class HttpService implements AutoCloseable {
             .maxTcpConnections(mostConnections())
             // Helidon's NIO sockets have no read timeout, and write 8 KB at a time.
             .useNio(false)
-            .connectionOptions(socket -> socket.tcpNoDelay(true).readTimeout(Duration.ofMinutes(2)))
+            .connectionOptions(
+                new TimedReads().tcpNoDelay(true).readTimeout(port.longestSilence).buildPrototype())
             .addConnectionSelector(new WatchedHttp1())
             .routing(routing -> routing.any(dispatcher));
     if (port.tls != null) {

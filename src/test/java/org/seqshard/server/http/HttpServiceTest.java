@@ -37,6 +37,7 @@ class HttpServiceTest {
   @TempDir Path folder;
   private HttpService service;
   private Client client;
+  private Duration longestSilence = Exchange.LONGEST_STALL;
   private final CompletableFuture<ErrorCode> ending = new CompletableFuture<>();
 
   private void serve(Access access, Route.Handler handler) {
@@ -51,7 +52,8 @@ class HttpServiceTest {
         };
     service =
         new HttpService(
-            new HttpService.Port(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null),
+            new HttpService.Port(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, longestSilence),
             List.of(Route.post("/it", access, observed)),
             HttpServiceTest::caller,
             folder.resolve("audit.log"),
@@ -109,6 +111,26 @@ class HttpServiceTest {
   private static void writeForEver(OutputStream out) throws IOException {
     while (true) {
       out.write(new byte[1 << 16]);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "POST /it HT",
+        "POST /it HTTP/1.1\r\nHost: no",
+        "POST /it HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\nhalf"
+      })
+  void clientThatFallsSilentIsDropped(String sent) throws IOException {
+    longestSilence = Duration.ofMillis(100);
+    serve(Access.ANYONE, exchange -> exchange.sendJson(exchange.body().length));
+
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), service.port())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write(sent.getBytes(UTF_8));
+
+      assertFalse(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("200 OK"));
     }
   }
 
