@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -42,12 +43,24 @@ public final class Sql {
 
   private final Mode mode;
   private final MemoryBudget budget;
-  private final Cache<Shape.Form, Plan> plans =
+  private final Cache<Shape.Form, LazyPlan> plans =
       Caffeine.newBuilder()
           .maximumWeight(1000L * PLAN_WEIGHT)
-          .<Shape.Form, Plan>weigher((form, _) -> PLAN_WEIGHT + form.text().length())
+          .<Shape.Form, LazyPlan>weigher((form, _) -> PLAN_WEIGHT + form.text().length())
           .executor(Runnable::run)
           .build();
+
+  /** Planned outside the cache's locks, where a slow shape would hold up others. */
+  private final class LazyPlan {
+    private @Nullable Plan plan;
+
+    synchronized Plan get(Shape shape) {
+      if (plan == null) {
+        plan = Plan.of(shape, mode == Mode.CLUSTER);
+      }
+      return plan;
+    }
+  }
 
   public Sql(Mode mode) {
     this(mode, MemoryBudget.OF_HEAP);
@@ -83,7 +96,7 @@ public final class Sql {
 
   Plan plan(Shape shape) {
     try {
-      return plans.get(shape.form(), _ -> Plan.of(shape, mode == Mode.CLUSTER));
+      return plans.get(shape.form(), _ -> new LazyPlan()).get(shape);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       for (Throwable link : Throwables.getCausalChain(e)) {
         if (link instanceof SeqshardException known) {

@@ -187,6 +187,31 @@ class PlannerTest {
     }
   }
 
+  @Test
+  void pairsThatAJoinRejectsCountAsWork() {
+    var cancellation = new Cancellation();
+    cancellation.afterEachStretch(() -> cancellation.cancel(ErrorCode.CANCELLED, "A stretch."));
+    String noPair =
+        "WITH a AS (SELECT * FROM %s) SELECT 1 FROM a, a b WHERE a.chrom_start + b.chrom_start < 0"
+            .formatted(MANY_ROWS);
+
+    SeqshardException error =
+        assertThrows(
+            SeqshardException.class,
+            () -> Answers.rows(open(Answers.PUSHED, noPair, cancellation)));
+
+    assertEquals(ErrorCode.CANCELLED, error.code());
+  }
+
+  @Test
+  void repeatedColumnsOfASortedTableArePlanned() {
+    String query =
+        "SELECT count(*) FROM (SELECT %s 1 FROM (VALUES (1, 1, 1, 1, 1, 1, 1, 1), (2, 2, 2, 2, 2, 2, 2, 2)) AS t(a, b, c, d, e, f, g, h) LIMIT 5)"
+            .formatted("a, b, c, d, e, f, g, h, ".repeat(12));
+
+    assertEquals(List.of("2"), Answers.lines(Answers.PUSHED, query, engine));
+  }
+
   private RowSource open(Sql sql, String query, Cancellation cancellation) {
     return sql.run(Query.of(query), engine, cancellation).rows();
   }

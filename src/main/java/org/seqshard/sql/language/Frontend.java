@@ -1,5 +1,6 @@
 package org.seqshard.sql.language;
 
+import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -9,7 +10,10 @@ import org.apache.calcite.plan.ConventionTraitDef;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.volcano.VolcanoPlanner;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelCollation;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
@@ -73,7 +77,19 @@ public final class Frontend {
   private static RelOptCluster newCluster() {
     var planner = new VolcanoPlanner();
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
-    return RelOptCluster.create(planner, new RexBuilder(new TypeFactory()));
+    RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(new TypeFactory()));
+    cluster.setMetadataQuerySupplier(WithoutOrders::new);
+    return cluster;
+  }
+
+  /**
+   * Calcite would list each way to name a sort order. With repeated columns that fills the heap.
+   */
+  private static final class WithoutOrders extends RelMetadataQuery {
+    @Override
+    public ImmutableList<RelCollation> collations(RelNode operator) {
+      return ImmutableList.of();
+    }
   }
 
   /** Names are made distinct, for the sake of JSON objects and data frames. */

@@ -31,6 +31,7 @@ import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgram;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.validate.SqlUserDefinedAggFunction;
 import org.apache.calcite.util.ImmutableBitSet;
@@ -85,7 +86,7 @@ public final class Compiler {
           EnumerableHashJoin.create(
               passing(inputs.get(0)),
               keeping("A join", inputs.get(1), ALL_ROWS),
-              join.getCondition(),
+              checkingEachPair(join),
               join.getVariablesSet(),
               join.getJoinType());
       case Aggregate groups ->
@@ -114,6 +115,15 @@ public final class Compiler {
       case Values _ -> convert(EnumerableRules.ENUMERABLE_VALUES_RULE, operator, inputs);
       default -> throw new UnsupportedOperationException(operator.getRelTypeName());
     };
+  }
+
+  private static RexNode checkingEachPair(Join join) {
+    if (join.analyzeCondition().isEqui()) {
+      return join.getCondition();
+    }
+    RexBuilder rex = join.getCluster().getRexBuilder();
+    RexNode check = RowFunction.call(rex, rex.makeLiteral(true).getType(), "mayGoOn", List.of());
+    return RexUtil.composeConjunction(rex, List.of(check, join.getCondition()));
   }
 
   /** These two capture no operator, which would keep all of a planner's state in the plan cache. */

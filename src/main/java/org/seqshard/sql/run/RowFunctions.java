@@ -95,6 +95,12 @@ public final class RowFunctions {
         : Math.ceilDiv(row - larger, size);
   }
 
+  /** Always true. A join can try any number of pairs between two rows that a {@link Guard} sees. */
+  public static boolean mayGoOn(DataContext root) {
+    Context.execution(root).cancellation().check();
+    return true;
+  }
+
   public static boolean atMostOne(long rows) {
     if (rows > 1) {
       throw new SeqshardException(
