@@ -187,18 +187,22 @@ class PlannerTest {
     }
   }
 
-  @Test
-  void pairsThatAJoinRejectsCountAsWork() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH a AS (SELECT * FROM %s) SELECT 1 FROM a, a b WHERE a.chrom_start + b.chrom_start < 0
+          SELECT max(chrom_end) OVER (ORDER BY locus ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM %s
+          """)
+  void workBetweenTwoRowsIsCounted(String query) {
     var cancellation = new Cancellation();
     cancellation.afterEachStretch(() -> cancellation.cancel(ErrorCode.CANCELLED, "A stretch."));
-    String noPair =
-        "WITH a AS (SELECT * FROM %s) SELECT 1 FROM a, a b WHERE a.chrom_start + b.chrom_start < 0"
-            .formatted(MANY_ROWS);
 
     SeqshardException error =
         assertThrows(
             SeqshardException.class,
-            () -> Answers.rows(open(Answers.PUSHED, noPair, cancellation)));
+            () -> Answers.rows(open(Answers.PUSHED, query.formatted(MANY_ROWS), cancellation)));
 
     assertEquals(ErrorCode.CANCELLED, error.code());
   }

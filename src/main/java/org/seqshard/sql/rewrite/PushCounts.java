@@ -42,7 +42,7 @@ record PushCounts() implements Rewrite {
           Field.TYPE);
   private static final Set<SqlKind> ADDING = Set.of(SqlKind.COUNT, SqlKind.SUM, SqlKind.SUM0);
   private static final Set<SqlKind> BLIND_TO_REPEATS =
-      Set.of(SqlKind.MIN, SqlKind.MAX, SqlKind.GROUPING, SqlKind.LITERAL_AGG);
+      Set.of(SqlKind.MIN, SqlKind.MAX, SqlKind.GROUPING);
 
   @Override
   public RelNode apply(RelNode operator) {

@@ -61,7 +61,7 @@ public final class Compiler {
             List.of(CoreRules.AGGREGATE_EXPAND_DISTINCT_AGGREGATES));
     plan =
         Rewriter.apply(
-            new LowerSums().everywhere(plan),
+            new GuardFrames().everywhere(new LowerSums().everywhere(plan)),
             List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
     return (EnumerableRel) implement(new LowerCalls().everywhere(plan));
   }

@@ -7,6 +7,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.schema.AggregateFunction;
 import org.apache.calcite.schema.impl.AggregateFunctionImpl;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -63,13 +64,21 @@ final class LowerAggregates implements Rewrite {
   }
 
   static SqlUserDefinedAggFunction function(Class<?> implementation, RelDataType type) {
+    return function(
+        implementation.getSimpleName(),
+        Objects.requireNonNull(AggregateFunctionImpl.create(implementation)),
+        type);
+  }
+
+  static SqlUserDefinedAggFunction function(
+      String name, AggregateFunction implementation, RelDataType type) {
     return new SqlUserDefinedAggFunction(
-        new SqlIdentifier(implementation.getSimpleName(), SqlParserPos.ZERO),
+        new SqlIdentifier(name, SqlParserPos.ZERO),
         SqlKind.OTHER_FUNCTION,
         ReturnTypes.explicit(type),
         null,
         null,
-        Objects.requireNonNull(AggregateFunctionImpl.create(implementation)),
+        implementation,
         false,
         false,
         Optionality.OPTIONAL);

@@ -1,5 +1,6 @@
 package org.seqshard.sql.run;
 
+import java.util.List;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
@@ -47,11 +48,24 @@ final class LowerSums implements Rewrite {
   }
 
   private static RexNode checked(RexBuilder rex, RexOver sum) {
-    RexWindow window = sum.getWindow();
-    return rex.makeOver(
-        sum.getType(),
+    return over(
+        rex,
         LowerAggregates.function(CheckedSum.class, sum.getType()),
+        sum.getType(),
         sum.getOperands(),
+        sum.getWindow());
+  }
+
+  static RexNode over(
+      RexBuilder rex,
+      SqlAggFunction function,
+      RelDataType type,
+      List<RexNode> operands,
+      RexWindow window) {
+    return rex.makeOver(
+        type,
+        function,
+        operands,
         window.partitionKeys,
         window.orderKeys,
         window.getLowerBound(),

@@ -95,7 +95,10 @@ public final class RowFunctions {
         : Math.ceilDiv(row - larger, size);
   }
 
-  /** Always true. A join can try any number of pairs between two rows that a {@link Guard} sees. */
+  /**
+   * Always true. A join or window can do any amount of work between two rows that a {@link Guard}
+   * sees.
+   */
   public static boolean mayGoOn(DataContext root) {
     Context.execution(root).cancellation().check();
     return true;
