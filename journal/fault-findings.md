@@ -19,7 +19,7 @@ The first independent check was of commit 5857fe2, with new seeds (9001 to 9006)
 
 ## The second check
 
-It followed the block checksums, groups and relays, and was made apart from their authors, with new seeds on 3, 5 and 14 nodes. The final figures are in [the manual](../docs/testing.md#results). Before those runs, 13 others injected 138 faults and compared 398,223 answers. None gave a wrong answer or a version that went back.
+It followed the block checksums, groups and relays, and was made apart from their authors, with new seeds on 3, 5 and 14 nodes. At `e9fb3b8`, 7 runs injected 209 faults and compared 280,369 answers; at `69c46cd`, 6 runs injected 50 and compared 110,226. Before those, 13 others injected 138 faults and compared 398,223 answers. None gave a wrong answer or a version that went back.
 
 | finding | how it showed | fix |
 | --- | --- | --- |
@@ -27,12 +27,14 @@ It followed the block checksums, groups and relays, and was made apart from thei
 | **A burst of epochs stopped every query.** A node kept each voter's word on 16 epochs, those to come included. With a delay of 4 s, over four new tokens or pins a second pushed out the epoch being shown. | By reading, then by a test that fails at the 16th. | Only past epochs are dropped. 120 tokens in 12 s on 15 nodes then held no query for a second. |
 | **Changes built on the version shown, up to 4 s behind the one committed.** Changes side by side used up their tries, and a load that ended just after a retag was built again. | Five refusals in a row in a node's log. | A change builds on the committed version, and a built load only repeats its commit. |
 
-Each has a test that fails without its fix. These are open:
+Each has a test that fails without its fix. Four more were left open:
 
-- **Two sound nodes of 14 gave `NO_QUORUM` for 9 s,** to 77 queries, from 7 s after one relay was killed, wiped and started again (seed 75001, `LOSE_UNTIL_REPAIRED`). The others were not delayed, and the logs say nothing. Other runs killed or wiped a relay without this. An untested guess: a node fetches changes only from its relays and asks a spare only for lack of news, so one stuck fetch leaves it with forecasts but without the state.
-- **A starved node blames its replicas.** One query got `RANGES_UNAVAILABLE` with no fault in force (seed 73002), on a cold node whose queries took 5 to 10 s while those replicas answered their own clients within 3 s. That run shared its cores with others. The likely cause is that `Need` counts silence by the clock, also while its own thread does not run.
-- **A flood of TLS handshakes is outside admission.** The check first required a flooded node to answer like any other. On 14 nodes, 1,044 connections then timed out and two queries failed. That rule asked for more than the manual, so the earlier one stands, and the manual states the limit.
-- **A purge, drain, pin or change of users can still arrive late.** None of the four promises depends on them.
+| finding | what became of it |
+| --- | --- |
+| **Two sound nodes of 14 gave `NO_QUORUM` for 9 s,** to 77 queries, after one relay was killed, wiped and started again (seed 75001). We guessed at one stuck fetch. | Fixed in `5cce7d2`, and the guess was only near. A node that awaited its own command asked the dead relay every 50 ms, and those failures took every turn of a backoff that all sources shared. |
+| **A starved node blamed its replicas.** One query got `RANGES_UNAVAILABLE` with no fault in force (seed 73002), on a cold node that shared its cores with other runs. | `c13148d` leaves out the time in which a gateway could not hear, and mends a link that was given up after 2 s and counted as a refusal. Which of the two it was is not known. It has not come back, but later runs had their cores to themselves. |
+| **A flood of TLS handshakes is outside admission.** On 14 nodes, 1,044 connections to the flooded node timed out and two queries failed. | Still so, and the manual says it. The harness asks nothing of a flooded node's other clients but a named error. |
+| **A purge, drain, pin or change of users could arrive late.** | Fixed in `ab3364c`. Twelve such calls were then left in a paused node's socket by hand, and none undid anything. |
 
 Also tried, with no finding:
 
@@ -41,6 +43,45 @@ Also tried, with no finding:
 - 1,879 answers to random queries on names, windows, nearest regions, distances, PAMs and batches of motifs, against the reference, over tracks with empty, repeated and contig-long regions;
 - 6,000 trials of silent damage a kind of file, with those kinds of request added;
 - pauses of up to 60 s and a disk that stalls for 22 s twice, neither of which ended a node. One write that takes over 30 s would.
+
+## The third check
+
+It followed the changes to handshakes, mappings and landmarks, and was again made apart from their authors, with new seeds. The figures for the last commit are in [the manual](../docs/testing.md#results). Before it, 10 runs injected 250 faults and compared 1,060,790 answers. None gave a wrong answer or a version that went back, and one broke other rules, as below.
+
+| finding | how it showed | what became of it |
+| --- | --- | --- |
+| **A sound node crashed for lack of memory mappings.** A mapping ended only when the collector found it, a collection was asked for only after 256 MB had been deleted, and each `check` or scrub mapped every file anew. | Seed 82008, the first run with genomes of 1.5 Mb. The node had 65,532 mappings of 13,573 files, half of them deleted, and Linux allows 65,530. Two other voters were restarting, so the catalog then waited for the dead one, which broke three rules. | Open. |
+| **One user's joins starved the others.** A join tests its condition on every pair within one step, so 150 million pairs counted as 30,000 rows. | By hand: 90 such queries all stayed in the light lane, and another user's census took 14 s. | Fixed in `82869e3`. The census then took at most 0.2 s, and 38 of the 90 got 429. |
+| **A silent client was never dropped.** Helidon's server accepts a read timeout and does not apply it. | By hand: half an upload, half a query and an empty connection were all open after 600 s. | Fixed in `efac576`. All closed at 120 s. |
+| **A node whose reads hang does not end.** A thread in a page fault keeps the JVM from its next safepoint, which stops the watch on the disk too. | By hand, on a FUSE file system that was stopped for 70 s, twice. The other nodes answered every query within 50 ms. | The manual now says so. |
+| **HTTP/1.0 got no reply,** though some load balancers check health with it. | By hand. | Fixed in `1b2a670`. |
+| **A purged sample's name stays in the audit log.** | By searching the nodes' folders after a purge and a restart. | The manual now says so. |
+
+### What checks each promise
+
+| promise | harness | tests | by hand in this check |
+| --- | --- | --- | --- |
+| An acknowledged sample survives, and is in every later query | `RIGHT_ANSWERS`, `RECOVERY` | `LoadFaultsTest`, `CrashTest` | either node of two wiped |
+| An answer equals the reference at one version | `RIGHT_ANSWERS` | `ClusterAgreesTest`, `SqlFuzzTest`, `KnownAnswersTest` | 2,090 answers against a brute force that shares no code, 480 of them on rearranged genomes |
+| Missing ranges are named | `FAILURES_ARE_NAMED`, which asks only for some | `OutageTest` | |
+| Versions rise by one and never go back; a change is whole, and safe to repeat | the three rules on versions and refusals | `LeasesTest`, `ChangesTest`, `VoterFaultsTest` | three writers racing for two samples through 17 kills and pauses, and each of 190 versions read |
+| A broken transfer never looks whole | `RIGHT_ANSWERS` | `HttpServiceTest`, `e2e/clients` | |
+| One fault is hidden; repair within 120 s | `ONE_FAULT_IS_HIDDEN`, `RECOVERY` | `UpkeepTest` | |
+| Damage never gives a wrong answer, and is mended | `RIGHT_ANSWERS`, `RECOVERY` | `SilentDamageTest` | |
+| Copies and voters spread over zones | | `AssignerTest` | six nodes in three zones, and one zone lost |
+| `--recover` | with one voter lost | `VoterFaultsTest` | with two of three lost, which then came back |
+| Earlier versions and pins | versions only | `ApiTest`, `PurgeTest` | a pin through six loads, a kill of all and a wipe |
+| A purge leaves nothing | by the cluster's own report | `PurgeTest` | folders and an updated backup searched for the name |
+| Late requests undo nothing | changes to samples only | `ApiTest`, `PurgeTest`, `ChangesTest` | twelve calls by admins |
+| Backup and restore | `KILL_DURING_BACKUP` | `BackupTest` | |
+| Tokens, TLS and file modes | `REVOKED_TOKENS_STAY_OUT` | `RpcTest`, `ApiTest`, `e2e/commands` | a change of secret; the last admin |
+| Fair shares, 429, deadlines, cancelling | `FLOOD`, for light queries | `LaneTest`, `ApiTest` | heavy joins |
+| Limits on SQL, bodies and connections; exit codes | | `RefusalTest`, `HttpServiceTest`, `e2e/commands` | a dozen limits; silent clients |
+| Input and output formats, SQL examples, the tutorial, the console, old folders | exports | the readers' tests, `OutputFormatTest`, `DocsTest`, `e2e/console`, `StoredClusterTest` | the load by curl |
+
+This check did not try clock rates, the systemd unit, the limits on copying speed, the largest sizes in the tables of limits, or any figure for speed.
+
+The judge was read again. Its reference shares the file readers and the SQL parser with the engine, hence the separate brute force. It sets no limit on delay short of the queries' 60 s; in six runs searched for it, no light query on a sound node took 3 s while one other was faulty. A fault of two nodes excuses any named refusal until the cluster is whole again.
 
 ## How the harness is made
 
@@ -60,4 +101,4 @@ Also tried, with no finding:
 
 ## Planted bugs
 
-All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run.
+All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`.
