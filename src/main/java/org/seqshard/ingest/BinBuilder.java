@@ -61,6 +61,9 @@ final class BinBuilder {
   }
 
   TaskResult run(BinTask task) {
+    if (!task.getPurge()) {
+      store.requireRoomForLoad();
+    }
     Site site = sites.of(task.getBuild());
     var result = TaskResult.newBuilder();
     for (List<Range> ranges : Lists.partition(task.getRangesList(), RANGES_A_PULL)) {

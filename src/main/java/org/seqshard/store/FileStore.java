@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
@@ -29,8 +30,29 @@ public final class FileStore {
 
   private final Path folder;
   private final boolean durable;
-  private final Map<String, StoredFile> checked = new ConcurrentHashMap<>();
-  private final Map<String, StoredFile> scattered = new ConcurrentHashMap<>();
+  private final Map<String, Opening> openings = new ConcurrentHashMap<>();
+
+  /** A file's mappings, two at most, which all its readers share. */
+  private static final class Opening {
+    final StoredFile file;
+    volatile boolean checked;
+    private @Nullable StoredFile scattered;
+
+    Opening(StoredFile file) {
+      this.file = file;
+    }
+
+    synchronized StoredFile scattered() {
+      if (scattered == null) {
+        scattered = mapped(file.ref(), file::mapPageByPage);
+      }
+      return scattered;
+    }
+  }
+
+  private interface Mapper {
+    StoredFile map() throws IOException;
+  }
 
   /** A store whose files are synced before they get their names. */
   public static FileStore durable(Path folder) {
@@ -77,11 +99,10 @@ public final class FileStore {
 
   /** The file, checked. Throws UNAVAILABLE if it is absent or damaged. */
   public StoredFile open(FileRef ref) {
-    StoredFile file = checked.get(ref.getName());
-    if (file == null || !file.untouched()) {
-      file = verify(ref);
-    }
-    return file;
+    Opening opening = openings.get(ref.getName());
+    return opening != null && opening.checked && opening.file.untouched()
+        ? opening.file
+        : verify(ref);
   }
 
   public List<StoredFile> open(List<FileRef> refs) {
@@ -93,27 +114,35 @@ public final class FileStore {
    * only if there is a sign of damage. Throws as {@link #open} does.
    */
   public StoredFile openScattered(FileRef ref) {
-    StoredFile file = mapScattered(ref);
+    StoredFile file = opening(ref).scattered();
     if (!file.untouched()
         || file.frameDamage().isPresent()
         || file.formatVersion() != FileFormat.VERSION) {
       verify(ref);
-      file = mapScattered(ref);
+      file = opening(ref).scattered();
     }
     return file;
   }
 
-  private StoredFile mapScattered(FileRef ref) {
-    return scattered.computeIfAbsent(ref.getName(), _ -> map(ref, true));
+  private Opening opening(FileRef ref) {
+    return openings.computeIfAbsent(
+        ref.getName(),
+        name -> new Opening(mapped(ref, () -> StoredFile.map(ref, path(name), () -> doubt(name)))));
   }
 
-  private StoredFile map(FileRef ref, boolean forScatteredReads) {
-    String name = ref.getName();
+  /** After a failed check the next open verifies what is on the disk, which may be a new copy. */
+  private void doubt(String name) {
+    Opening opening = openings.get(name);
+    if (opening != null) {
+      opening.checked = false;
+    }
+  }
+
+  private static StoredFile mapped(FileRef ref, Mapper mapper) {
     try {
-      // After a failed check the next open verifies what is on the disk, which may be a new copy.
-      return StoredFile.map(ref, path(name), forScatteredReads, () -> checked.remove(name));
+      return mapper.map();
     } catch (NoSuchFileException e) {
-      throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + name + " here.", e);
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + ref.getName() + " here.", e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -121,9 +150,11 @@ public final class FileStore {
 
   /** Like {@link #open}, but reads the whole file even if it was checked before. */
   public StoredFile verify(FileRef ref) {
-    checked.remove(ref.getName());
-    scattered.computeIfPresent(ref.getName(), (_, old) -> old.untouched() ? old : null);
-    StoredFile file = map(ref, false);
+    openings.computeIfPresent(
+        ref.getName(),
+        (_, old) -> old.file.ref().equals(ref) && old.file.mapsWhatIsOnDisk() ? old : null);
+    Opening opening = opening(ref);
+    StoredFile file = opening.file;
     Optional<String> damage = file.damage();
     if (damage.isPresent()) {
       String message = "File " + path(ref.getName()) + " is damaged: " + damage.get() + ".";
@@ -137,7 +168,7 @@ public final class FileStore {
           "File %s has format %d, and this program reads format %d. Use a release that reads it."
               .formatted(path(ref.getName()), file.formatVersion(), FileFormat.VERSION));
     }
-    checked.put(ref.getName(), file);
+    opening.checked = true;
     return file;
   }
 
@@ -164,14 +195,18 @@ public final class FileStore {
     }
   }
 
+  /** Throws if a load should add no files here, since they might not all be mapped. */
+  public void requireRoomForLoad() {
+    MappingBudget.OF_PROCESS.requireRoomForLoad(openings.size());
+  }
+
   public void delete(String name) {
     try {
       Files.deleteIfExists(path(name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    checked.remove(name);
-    scattered.remove(name);
+    openings.remove(name);
   }
 
   public Path path(String name) {

@@ -27,7 +27,9 @@ final class Mappings {
 
   /** A page that is not cached is read with its neighbours: up to 8 MB on some disks. */
   static MemorySegment readingAhead(FileChannel file) throws IOException {
-    return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+    Arena arena = Arena.ofAuto();
+    MappingBudget.OF_PROCESS.takeUntilUnreachable(arena.scope());
+    return file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), arena);
   }
 
   /** A page that is not cached is read alone. A system that refuses the advice is only slower. */

@@ -10,10 +10,13 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.FileRef;
@@ -30,6 +33,7 @@ public final class StoredFile {
   private record Source(
       FileRef ref,
       File file,
+      @Nullable Object inode,
       long modifiedMillis,
       MemorySegment whole,
       AtomicBoolean foundDamaged,
@@ -40,17 +44,20 @@ public final class StoredFile {
   private final MemorySegment body;
   private final MemorySegment checksums;
 
-  /** Scattered reads of the body get a mapping of their own, which does not read ahead. */
-  static StoredFile map(FileRef ref, Path path, boolean scattered, Runnable onDamage)
-      throws IOException {
+  static StoredFile map(FileRef ref, Path path, Runnable onDamage) throws IOException {
     File file = path.toFile();
     long modifiedMillis = file.lastModified();
+    Object inode = inode(path);
     try (var channel = FileChannel.open(path)) {
       MemorySegment whole = Mappings.readingAhead(channel);
       return new StoredFile(
-          new Source(ref, file, modifiedMillis, whole, new AtomicBoolean(), onDamage),
-          scattered ? Mappings.pageByPage(channel) : whole);
+          new Source(ref, file, inode, modifiedMillis, whole, new AtomicBoolean(), onDamage),
+          whole);
     }
+  }
+
+  private static @Nullable Object inode(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   private StoredFile(Source source, MemorySegment mapping) {
@@ -71,6 +78,13 @@ public final class StoredFile {
   /** The same file, for a reader that goes through much of it in order. */
   public StoredFile readingAhead() {
     return new StoredFile(source, source.whole);
+  }
+
+  /** The same file through a second mapping, which does not read ahead. */
+  StoredFile mapPageByPage() throws IOException {
+    try (var channel = FileChannel.open(source.file.toPath())) {
+      return new StoredFile(source, Mappings.pageByPage(channel));
+    }
   }
 
   /** How many bytes the writer wrote. */
@@ -147,6 +161,17 @@ public final class StoredFile {
    */
   public boolean untouched() {
     return !source.foundDamaged.get() && source.file.lastModified() == source.modifiedMillis;
+  }
+
+  /** Like {@link #untouched}, but also sees a swap or a cut that kept the file's time. */
+  boolean mapsWhatIsOnDisk() {
+    try {
+      return untouched()
+          && source.file.length() == source.whole.byteSize()
+          && Objects.equals(source.inode, inode(source.file.toPath()));
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Notes that the file is damaged, so that it gets replaced, and returns the error to throw. */
