@@ -92,3 +92,74 @@ These doubts came to nothing:
 | A pushed-down `distance` might go wrong below 0, at the largest integer or on NULL, and `ROLLUP` in a subquery or under `HAVING`. | Ten such queries agreed with the reference on four nodes. |
 
 `formats.Row` and `Region` have the same eight fields and stay apart: a row may have its start after its end, and is refused only once its contig's length can be named.
+
+## Against PostgreSQL
+
+A third model compared a running node with PostgreSQL 15 on 19 regions with NULLs and repeats, and 28 hits. It wrote about 180 queries by hand, and a generator of typed queries that shrinks each disagreement. Locus predicates were written out as comparisons for PostgreSQL. The generator is not in the repository. The comparison with SQLite above had found no fault in subqueries, because its subqueries were the plain ones.
+
+### Subqueries
+
+| way to run a correlated subquery | wrong answers | of the answers compared |
+| --- | --- | --- |
+| Calcite's rules and `RelDecorrelator`, as at 44a69cb | 12 | 2,251 |
+| the same, but only for subqueries that looked plain | 20 | 9,059 |
+| Calcite's rules and its experimental `TopDownGeneralDecorrelator` | 5 | 4,526 |
+| Calcite's rules, and a run for each outer row | 1 | 4,540 |
+| our own | 0 | 5,447 |
+
+All rows use the first seeds of one series. A list of safe shapes could not work, since `RelDecorrelator` also rewrites the rest of the query: `SELECT DISTINCT 1` over no rows gave a row. A run for each outer row costs a scan for each, and cannot name a search's motifs.
+
+So `SubQueryJoiner` writes each subquery from its definition, as a semi join, an anti join or a total with exactly one row, and `KeyedSubQuery` runs it for all outer rows at once. That is about 900 lines where there were two library calls. The plans of the analysts' queries are the same or smaller: two subqueries in one select list read `matches` three times where they read it six times. Their times were not measured.
+
+Two cases needed care. The outer rows are read a second time to list their values, which is wrong if a `LIMIT` picks other rows then, so such a subquery runs for each row. And "gave several rows" is raised after the join, or a repeated name that no outer row asks for would fail the query.
+
+### Other wrong answers
+
+Each was shown on a node, and has a test with literal rows or the refusal.
+
+| query | gave | now |
+| --- | --- | --- |
+| `chrom_start / chrom_end::float` | 0, since the parser gives `::` all that is to its left | The shape spells the cast as a subscript |
+| a subquery above `GROUP BY` that reads two keys | the wrong column for the second: counts of 0 | `Converter` renumbers all keys |
+| a subquery that reads a key of `ROLLUP` | answers as if the key were never NULL | refused |
+| `a FULL JOIN b USING (x) JOIN c USING (x)` | lost the rows that only `b` has | refused |
+| `(a, b) <> …`, `<`, `IS NOT NULL`, `IS DISTINCT FROM`, `count(DISTINCT (a, b))`, `PARTITION BY (a, b)` | 16 rows for 14, 6 for 16, partitions of one row | refused, which also ends some uses that were right |
+| `CAST(2.5 AS DECIMAL)`; `CAST(chrom AS VARCHAR(3)) = 'chr'`; `CAST(0.0 AS TEXT)` | 2; no rows; `0E0` | 2.5; all rows; `0.0` |
+| `avg(count(*))` over an empty frame | NaN | NULL |
+| `VALUES 1, 2.5`; `sum(x) AS x … ORDER BY sum(x)`; `last_value` of text in an empty frame; `1 / 0` run twice | no plan; no plan; 500; 500 | answered; answered; refused; 400 |
+
+With all of these fixed, 25,894 answers on new seeds agreed and none differed. One earlier difference was PostgreSQL's own: under `ROLLUP` it left out of a window's order a key that `WHERE` had made constant.
+
+Some valid queries still get "cannot be planned" or another of Calcite's errors: two correlated subqueries in one `HAVING`, nested correlated subqueries inside `nullif`, a subquery under an `INTERSECT` that is grouped, a window ordered by a constant, `min` or `max` of a `ROLLUP` key with `OVER`, some groupings of `VALUES`, and `SELECT DISTINCT rank() OVER … ORDER BY 1`.
+
+### Work without a bound
+
+| finding | evidence | what was done |
+| --- | --- | --- |
+| Calcite lists every way to name a sort order. `VALUES` is sorted, so repeating its columns makes the list grow as a power. | shown: a query of 400 characters ended a node with OutOfMemoryError | The planner knows no orders |
+| `JoinPushTransitivePredicatesRule` can imply one filter for ever. | shown, for `VALUES` with a NULL joined to a constant | At most 128 times |
+| A join tests pairs, and a moving window adds up frames, with no row passing a guard. They were never heavy and could not be cancelled. | shown: a window over 278,236 rows ran on past its 10 s | Both check for each pair or row. Moving frames still cost their length for each row. |
+| Planning ran under a lock of the cache of plans. | read | Each shape has its own lock |
+
+Planning itself still cannot be cancelled.
+
+### Helidon
+
+| finding | evidence | what was done |
+| --- | --- | --- |
+| A failed `accept` shuts the port for good, and the process lives on. | shown with 1,100 connections under `ulimit -n 1024` | Connections may take half of the files. An `accept` that fails for another cause would still do it. |
+| The server takes a read timeout and never applies it. | shown: silent connections open after 600 s | It is set on each socket |
+| It answers `Connection: close` in kind and then waits for the client to close. It hangs up on HTTP/1.0 without a word. | shown | It closes. HTTP/1.0 gets health checks, and a clear error elsewhere. |
+
+Helidon has no bound on TLS handshakes. Pacing its accepting thread at 100 a core-second was tried on a fresh one-core node, with 990 clients connecting over and over, in three alternating runs:
+
+| | a connected user's median query | handshakes a second | failures |
+| --- | --- | --- | --- |
+| unpaced | 39, 28, 31 ms | 82, 158, 145 | 0 |
+| paced | 10, 6, 10 ms | 116, 116, 116 | 0 |
+
+It was left out. Nothing failed without it, and a fixed rate would also hold for a warm, idle node whose clients connect for each query, with health checks waiting in the same queue.
+
+### The newest changes
+
+The limit on handshakes, `Deafness`, the catalog's `Follower` and `Lines`, late changes, the packing of text columns and the shared table of landmarks were read, and no fault was found. gRPC's sources could not be had, and Ratis's were not opened again. Short reads on the network threads had been reverted by then. One consequence of the landmarks was missing from the manual: a genome that is uploaded again may be cut differently, so its tracks must be sent again too, as the command line does.

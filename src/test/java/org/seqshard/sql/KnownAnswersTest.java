@@ -121,6 +121,7 @@ class KnownAnswersTest {
           SELECT name, (SELECT count(*) FROM matches m WHERE motif = 'GAATTC' AND inside(m.locus, g.locus)) FROM (SELECT * FROM regions ORDER BY name LIMIT 3) g => g1 2; g2 2; g3 0
           SELECT sample, (SELECT count(*) FROM samples o WHERE o.attributes['site'] = s.attributes['site']), (SELECT tags FROM samples o WHERE o.sample <> s.sample), EXISTS (SELECT 1 FROM UNNEST(s.tags) AS t(tag) WHERE tag <> 'lung') FROM samples s => A 1 [lung] true; B 0 [lung, it's] false
           SELECT s.sample, r.name FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.score = (SELECT max(score) FROM regions o WHERE o.strand = r.strand) AND s.bases IN (SELECT chrom_end FROM regions) => A g2; A g3; B null
+          SELECT x, y FROM (VALUES 'a', NULL, 'Ab') AS a(x) LEFT JOIN (SELECT 'Ab' AS y FROM samples) ON x = y => Ab Ab; Ab Ab; a null; null null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {
     List<String> expected = List.of(rows.split("; "));

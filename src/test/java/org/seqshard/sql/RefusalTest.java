@@ -126,6 +126,7 @@ class RefusalTest {
         "SELECT 1" + " ".repeat(Query.MAX_CHARS),
         "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
         "SELECT " + "1, ".repeat(10_000) + "1",
+        "SELECT name FROM regions WHERE name NOT IN (".repeat(30) + "SELECT 'a'" + ")".repeat(30),
         "SELECT " + "NOT ".repeat(9000) + "TRUE",
         "SELECT " + "nullif(".repeat(45) + "1" + ", 2)".repeat(45),
         "SELECT 1 FROM samples GROUP BY " + "ROLLUP(bases), ".repeat(30) + "sample",

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Decorrelate(boolean mayCopy) implements Rewrite {
   /** Each copy can double a plan. */
-  private static final int MAX_COPYING_OPERATORS = 300;
+  private static final int MAX_COPYING_OPERATORS = 500;
 
   static Correlate correlate(RelNode left, RelNode right, CorrelationId id, JoinRelType type) {
     return LogicalCorrelate.create(
@@ -81,8 +81,7 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
     RelNode domain = Rels.distinct(sourceOf(Rels.project(left, keys)));
     var keyed = new KeyedSubQuery(outer, values, domain);
     RelNode joined = keyed.join(left, keys, query, join.getJoinType());
-    boolean canCopy =
-        mayCopy && isRepeatable(domain) && size(left) + size(query) <= MAX_COPYING_OPERATORS;
+    boolean canCopy = mayCopy && isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
     return canCopy || !keyed.readsDomain() ? joined : null;
   }
 
@@ -124,9 +123,5 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
         || (SqlTypeUtil.isApproximateNumeric(call.getType())
             && kind != SqlKind.MIN
             && kind != SqlKind.MAX);
-  }
-
-  private static int size(RelNode plan) {
-    return 1 + plan.getInputs().stream().mapToInt(Decorrelate::size).sum();
   }
 }

@@ -104,6 +104,11 @@ final class Rels {
     return !RelOptUtil.getVariablesUsed(operator).isEmpty();
   }
 
+  /** How many operators the plan has, with each use of a shared one. */
+  static int size(RelNode plan) {
+    return 1 + plan.getInputs().stream().mapToInt(Rels::size).sum();
+  }
+
   static boolean contains(RelNode root, Predicate<RelNode> test) {
     return test.test(root) || root.getInputs().stream().anyMatch(input -> contains(input, test));
   }

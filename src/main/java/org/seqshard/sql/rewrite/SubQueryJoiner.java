@@ -27,6 +27,8 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.tools.RelBuilder;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.sql.language.Functions;
 
 /**
@@ -34,6 +36,9 @@ import org.seqshard.sql.language.Functions;
  * written as a total, which has exactly one row, so no row is lost or repeated.
  */
 final class SubQueryJoiner extends RexShuttle {
+  /** An IN that can give NULL reads its subquery twice, so each level of nesting doubles a plan. */
+  private static final int MAX_OPERATORS = 1000;
+
   private final RexBuilder rex;
   private final OuterRow outer;
   private final int firstColumn;
@@ -250,6 +255,12 @@ final class SubQueryJoiner extends RexShuttle {
                 query.apply(row),
                 outer.replacingColumns(rex, column -> row.get(column - firstColumn))));
     rows = Decorrelate.correlate(rows, right, id, type);
+    if (Rels.size(rows) > MAX_OPERATORS) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "The subqueries make a plan of over %,d steps. Nest fewer, or use EXISTS."
+              .formatted(MAX_OPERATORS));
+    }
     return Rels.columns(rows).subList(width, Rels.width(rows));
   }
 }
