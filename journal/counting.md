@@ -132,6 +132,8 @@ The guess was that messages and wake-ups made the network threads' share. Larger
 
 The client's change also halves its share of a short query, from 1.2 to 0.6 ms for the region join. A client that has uploaded goes back to worker threads, since reading an upload can block.
 
+**`bench peers` could not see these gains.** On six cores of a machine with a load of 34 to 137, a listed row took 212, 193 and 226 ns before (`44a69cb`) and 208, 226 and 188 after (`f7d0089`), in alternating runs. While the machine was quieter the later build took 120 ns, and 11.2 for a counted hit. That too misses both targets.
+
 What is left on the nodes is `match` 25%, network threads 19%, TSV 15%, writing to the client 14%, packing and unpacking 8%, and handing batches over 5%. Helidon copies each chunk twice more before it writes it, which is 4%. To try next: send the motif, strand and chrom once for all of a hit's carriers, and format them once. That shrinks three of those stages, but needs a new kind of column and a new version of the parts.
 
 ## Candidates and totals on their way
