@@ -109,7 +109,7 @@ A third model compared a running node with PostgreSQL 15 on 19 regions with NULL
 
 All rows use the first seeds of one series. A list of safe shapes could not work, since `RelDecorrelator` also rewrites the rest of the query: `SELECT DISTINCT 1` over no rows gave a row. A run for each outer row costs a scan for each, and cannot name a search's motifs.
 
-So `SubQueryJoiner` writes each subquery from its definition, as a semi join, an anti join or a total with exactly one row, and `KeyedSubQuery` runs it for all outer rows at once. That is about 900 lines where there were two library calls. The plans of the analysts' queries are the same or smaller: two subqueries in one select list read `matches` three times where they read it six times. Their times were not measured.
+So `SubQueryJoiner` writes each subquery from its definition, as a semi join, an anti join or a total with exactly one row, and `KeyedSubQuery` runs it for all outer rows at once. That is about 970 lines where there were two library calls. The plans of the analysts' queries are the same or smaller: two subqueries in one select list read `matches` three times where they read it six times. Their times were not measured.
 
 Two cases needed care. The outer rows are read a second time to list their values, which is wrong if a `LIMIT` picks other rows then, so such a subquery runs for each row. And "gave several rows" is raised after the join, or a repeated name that no outer row asks for would fail the query.
 
@@ -162,4 +162,4 @@ It was left out. Nothing failed without it, and a fixed rate would also hold for
 
 ### The newest changes
 
-The limit on handshakes, `Deafness`, the catalog's `Follower` and `Lines`, late changes, the packing of text columns and the shared table of landmarks were read, and no fault was found. gRPC's sources could not be had, and Ratis's were not opened again. Short reads on the network threads had been reverted by then. One consequence of the landmarks was missing from the manual: a genome that is uploaded again may be cut differently, so its tracks must be sent again too, as the command line does.
+The limit on handshakes, `Deafness`, the catalog's `Follower` and `Lines`, late changes, the packing of text columns, the shared table of landmarks and the budget of mappings were read, and no fault was found. gRPC's sources could not be had, and Ratis's were not opened again. Short reads on the network threads had been reverted by then. One consequence of the landmarks was missing from the manual: a genome that is uploaded again may be cut differently, so its tracks must be sent again too, as the command line does.

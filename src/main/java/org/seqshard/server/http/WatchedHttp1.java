@@ -38,7 +38,7 @@ final class WatchedHttp1 implements ServerConnectionSelector {
 
   @Override
   public Set<String> supportedApplicationProtocols() {
-    return http1.supportedApplicationProtocols();
+    return Set.of("http/1.1", "http/1.0");
   }
 
   @Override
