@@ -108,6 +108,10 @@ final class Coordinator {
   /** A node that was spared all work and is still at fault cannot hand out its uploads. */
   private SeqshardException explain(SeqshardException failure, List<Upload> uploads) {
     holders.require(uploads);
+    if (failure.code() == ErrorCode.OVERLOADED) {
+      // A builder has too many files, which may last. Clients wait out OVERLOADED without end.
+      return new Tries.Final(ErrorCode.UNAVAILABLE, failure.getMessage());
+    }
     String culprit = NodeCalls.culprit(failure).filter(tries::avoids).orElse("");
     List<Upload> stuck = uploads.stream().filter(u -> u.getNode().equals(culprit)).toList();
     return stuck.isEmpty() ? failure : Receipts.lost(stuck);

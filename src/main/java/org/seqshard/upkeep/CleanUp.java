@@ -114,7 +114,9 @@ final class CleanUp {
   private boolean delete(String name, Spare spare) {
     long bytes = store.path(name).toFile().length();
     boolean deleted = claims.deleteUnlessClaimed(name, spare.index + 1);
-    unmapper.noteDeleted(deleted ? bytes : 0);
+    if (deleted) {
+      unmapper.noteDeleted(bytes);
+    }
     return deleted;
   }
 

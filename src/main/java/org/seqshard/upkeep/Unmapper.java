@@ -11,6 +11,9 @@ import java.time.InstantSource;
 final class Unmapper {
   private static final long WORTH_COLLECTING_BYTES = 256 << 20;
 
+  /** A mapping is worth as much as this, so 2,048 small files earn a collection too. */
+  private static final long LEAST_BYTES_A_FILE = 128 << 10;
+
   /** Longer than shards keep unused ranges open. */
   private static final Duration PERIOD = Duration.ofSeconds(90);
 
@@ -25,7 +28,7 @@ final class Unmapper {
   }
 
   void noteDeleted(long bytes) {
-    recentBytes += bytes;
+    recentBytes += Math.max(bytes, LEAST_BYTES_A_FILE);
   }
 
   void step() {
