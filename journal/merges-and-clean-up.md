@@ -43,3 +43,29 @@ The first design deleted as soon as the fence and the oldest pin had passed the 
 ## Deleted is not freed
 
 After the 150 loads above, `du` showed 29 MB on a node, but 357 of its 469 mappings were of deleted files. A mapping lasts until the garbage collector drops it, and with a nearly empty heap old objects are never collected. Closing mappings by hand would need every reader to count references, where a mistake breaks a running query. Instead, clean-up asks for a concurrent collection once it has deleted 256 MiB.
+
+## Mappings run out before bytes do
+
+Counting bytes was not enough. In a fault run (seed 82008) a sound node's JVM crashed with 65,532 mappings, at Linux's default limit. Its 6,781 files had 41,555 of them, and 6,792 deleted files had 23,073. Each check and scrub mapped every file anew, queries mapped it twice more, and small files never added up to 256 MiB.
+
+The files were many because the harness splits ranges at 500 kB, 1/500 of the default. That gives hundreds of ranges, each load adds up to four files to each, and faults hold up merges and clean-up. A node with 58 GB, the estimate for 100,000 genomes, also has hundreds of ranges, so a burst of small loads could do the same to it. With the 6 GB of 9,000 genomes it has a few dozen.
+
+| option | verdict |
+| --- | --- |
+| Only tell operators to raise the limit | The leak would reach any limit. |
+| Close mappings by hand | Still needs every reader to count references. |
+| Share a file's two mappings among all readers and checks | Chosen. A check maps anew only if the time, size or inode has changed. |
+| Collect when the count has grown by 4,096 | Chosen. A thread of its own waits for the concurrent cycle. |
+| Refuse loads above a quarter of the limit in files, and mappings above seven eighths | Chosen, since no collection helps with live files. A refused mapping is an I/O error: as `UNAVAILABLE`, the scrub would take the file for lost and give up the replica. |
+
+The same shape with seed 92001, at `cc63904`, with `/proc/PID/maps` read every 3 s:
+
+| | before, at the crash | after, the most in the run |
+| --- | --- | --- |
+| files mapped and on disk | 6,781 | 16,405 |
+| mappings for each | 6.1 | 2.0 |
+| all mappings | 65,532 | 39,808 |
+
+No node crashed and no answer was wrong. The run still broke one rule: a query failed as `INTERNAL` with gRPC's "Resolution is pending" while a node was killed. The 64 requested collections began with a pause of 21 ms at the median and 47 ms at most, against 17 and 54 ms for ordinary ones. The remark pauses of all 89 concurrent cycles took 41 ms at the median and 124 ms at most, with five nodes and the harness on eight cores.
+
+That run showed two gaps. When it ended, a node had 609 files and 37,919 mappings of deleted ones, since a count that does not grow starts no collection. So clean-up now counts each deleted file as at least 128 KiB. And a crowded node's `OVERLOADED` would have made the client retry without end, so the load now fails as `UNAVAILABLE`.
