@@ -119,7 +119,7 @@ public class Peers implements AutoCloseable {
             .keepAliveTimeout(KEEP_ALIVE_SECONDS, SECONDS)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
-            .intercept(security.proof())
+            .intercept(new IdleRace(), security.proof())
             .build();
     return new Connection(channel, new AtomicLong(System.nanoTime()), new AtomicInteger());
   }
