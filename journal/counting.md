@@ -85,6 +85,7 @@ as many checks as it saves, so it was not built. What to try next, in order:
 
 1. Send a bin whose anchor is rare to the family that already has its text. That would remove most
    families from a query, and their copies from the dictionaries and the suffix array.
+   [Landmarks](landmarks.md) now do that.
 2. Let a seek say when an entry has already proved the whole motif. A count could then skip the dictionary.
 3. Give buckets and events a check in each cache line, as suffix runs have.
 

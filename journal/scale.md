@@ -3,8 +3,8 @@
 ## What could be had
 
 At first a request for 100 machines gave 70, one of which was lent to the fault runs, so the first
-design was measured on 69. The second ran on 25, 100, 400 and 960; the limit of 1,000 machines had to
-hold the clients too. The current figures are in [scaling](../docs/scaling.md); this page has what they
+design was measured on 69. The second ran on 25, 100, 400 and 960, and at last on 995; the limit of
+1,000 machines had to hold the clients too. The current figures are in [scaling](../docs/scaling.md); this page has what they
 taught, in order.
 
 ## 100 nodes on one machine
@@ -148,12 +148,51 @@ disks' read-ahead left alone, then held 1,600 a second at a p99 under 75 ms. Tha
 advice's doing: the files were a fifth smaller, the machines were faster that day, and their hosts may
 have cached the disks.
 
+## With landmarks, up to 995 machines
+
+The next run had [landmarks](landmarks.md) and the three rules above. It grew one cluster from 25 machines to 995.
+
+| | `45ec737`, a day earlier | `e29e25b` |
+| --- | --- | --- |
+| peak on 25, 100 and 400 machines | 1,300, 3,400 and 11,000 | 3,500, 8,000 and 30,000 |
+| p99 at 1,000 a second on 100 | 114 ms | 46 ms |
+| failed in the first 17 s after 300 nodes joined | 2% | none |
+| failed at 10,000 a second on some 1,000 machines | 0.9 to 7% | none of 500,000 |
+
+**The gain in rate is not the code's alone, and we could not tell how much of it is.** We tried to, on the
+same 25 machines, in this order:
+
+| minute | build | data | peak | p50 at 2,400 a second, ms |
+| --- | --- | --- | --- | --- |
+| 0 | landmarks, with short reads on the network thread | cut by landmarks | 5,500 | 4 to 5 |
+| 20 | the same without landmarks | loaded anew | 3,000 | 20 to 21 |
+| 30 | landmarks, short reads taken out again; two ramps | the first | 3,000 (3,500 not tried), then 3,500 | 9 to 10 |
+| 35 | the first build again | the first | 3,500 | 25 to 27 |
+
+After the second row we believed that landmarks gave 1.8 times the rate. After the third we believed that
+[taking out the short reads](admission.md) had cost a third. The fourth row undid both: one build and one
+set of files gave 5,500 and 3,500. Either the hosts got busier, or a restart costs something that minutes
+of traffic do not win back. The paired runs on one machine in [landmarks](landmarks.md) are the better
+evidence. The bytes do not depend on the machines: suffixes fell from 4.22 GB to 2.52, and bins from 8.20 to 7.55.
+
+The same drift blurs the share of linear. From 5,500 it would be 36% at 100 machines, not 57%. In both
+runs the loss lies between 25 and 100, where the cover of the bins grows from nine nodes to 32.
+
+Two other things showed.
+
+- **Overload is a cliff.** One step past the peak, p99 goes from 0.2 s to several seconds, and the first
+  errors are mostly deadlines, not 429s. Admission sees only the gateway's own queue, not the shards'.
+- **Faults starve loads.** A sender spread 200 uploads over 20 nodes, and a build under traffic takes about
+  50 s. With a fault every 20 to 40 s, senders had to send some samples again six times, and one batch
+  committed in 170 s. Three followed within 40 s of the end. A pause of 10 s is enough to count a node's uploads as lost.
+
+The run on 995 was cut short by its cost: adding the machines and copying the program to them took twelve
+minutes, which left 75 s. So it shows cold nodes under traffic, but neither a commit nor a peak.
+
 ## What to try next, in order
 
-- **Run 400 or more again.** If gateways still stick, limit the handshakes under way on a node, take them
-  off the network thread, and connect to regular peers before a node reports that it is ready.
-- **Fold the bins of rare anchors into their main family**, so that a single-copy census calls one bin
-  node. That should cut calls, bytes and the work of repeats together.
-- Fewer groups of bins where memory allows: 25 machines, with a cover of nine, give half as much again
-  for each core as 100 with a cover of 32.
+- Fewer groups of bins where memory allows: 25 machines, with a cover of nine, give 1.75 times as much
+  for each core as 100 with a cover of 32. It would lengthen the census of 10 million hits, which has little to spare.
+- Keep the ranges that a build has finished when one node fails, and wait a few seconds for a paused node's uploads.
 - Hold queries back a little for a waiting build, so that loads have a guaranteed share.
+- Let shards' delays feed admission, so that overload gives 429s early.
