@@ -163,3 +163,27 @@ It was left out. Nothing failed without it, and a fixed rate would also hold for
 ### The newest changes
 
 The limit on handshakes, `Deafness`, the catalog's `Follower` and `Lines`, late changes, the packing of text columns, the shared table of landmarks and the budget of mappings were read, and no fault was found. gRPC's sources could not be had, and Ratis's were not opened again. Short reads on the network threads had been reverted by then. One consequence of the landmarks was missing from the manual: a genome that is uploaded again may be cut differently, so its tracks must be sent again too, as the command line does.
+
+## gRPC and Ratis
+
+A fourth model read `net`, the streams between gateways and shards, every stub and service, and the catalog's use of Ratis, at 24db470. It held them against `javap` of gRPC 1.85.1 and Ratis 3.3.0, and against older sources of `ManagedChannelImpl`, `DelayedClientCall`, `ServerCalls` and `LeaderStateImpl`. The other doubts were tried with a throwaway program on `Peers` and `RpcServer`, without TLS. Ratis's retry cache, log limits and snapshots were read on our side only.
+
+It found two mismatches, both in `enterIdle`. Neither gave a wrong answer, lost data or failed a query, and neither is fixed.
+
+| finding | evidence | consequence |
+| --- | --- | --- |
+| gRPC keeps an abandoned subchannel for 5 s, and it goes on trying to connect. `Peers.channel` abandons one as often as every 100 ms while a node refuses connections, so many connect when the node returns. | shown: one caller made 28 connections at a call every 100 ms, and 8 at one every 500 ms. A restarted voter among five nodes peaked at 45, 45 and 46, against 5 to 9 at rest. All 1,788 queries to the other nodes meanwhile got 200. | They close within seconds. With TLS each costs a cold node a handshake, outside the gateway's limit on handshakes. That cost was not measured. |
+| A call made just as its channel is sent idle can be queued without waking the channel. gRPC wakes it only if nothing else was in use, and a stream on the old connection counts. | shown: 4 of 2,368 forced races with a stream open, and 0 of 3,764 without. The next call freed each. | Read: the call waits for its deadline, for the gateway's 10 s, or for the next call to that node. A load's task, a fetch of files and `check` have no deadline, so they could be delayed until then. |
+
+Shutting a failed channel down and making a new one should end the first. For the second, a call could ask its channel to connect once it has started. Neither was tried.
+
+These doubts came to nothing:
+
+| doubt | why not |
+| --- | --- |
+| The server might take many cancellations, or our keep-alive pings, for abuse and drop the connection. | A stream outlived 20,000 resets and then 35 s of pings. |
+| With `directExecutor`, a race with `enterIdle` might throw inside the channel and disable it for good. | In those 6,132 races it never did. One call ended as unavailable, as `IdleRace` intends. |
+| One reply over 128 MiB would break the stream that all of a gateway's calls share. | Listings are cut by bytes. A reply that is summed whole has only small keys, and 2 million groups at most. |
+| Two threads might write to one stream, or a stream might inherit a service's context and be cancelled with it. | Both ends send under a lock. A relay opens its streams on a new thread, which has no context. |
+| A reader of parts might miss an error that follows the data. | It reads to the stream's end. |
+| Ratis's time limit for a new member might keep its default while our election timeout is longer. | It is three times the configured timeout, so 12 s. |
