@@ -19,8 +19,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +45,7 @@ import org.seqshard.gateway.Gateway;
 import org.seqshard.gateway.Search;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.net.Peers;
+import org.seqshard.net.ReleasedPort;
 import org.seqshard.net.RpcServer;
 import org.seqshard.net.Security;
 import org.seqshard.plan.Dataset;
@@ -132,7 +131,7 @@ public final class LoadCluster implements AutoCloseable {
       this.gateway = new Gateway(view, peers, shard);
       this.server =
           RpcServer.start(
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+              ReleasedPort.await(port),
               SECURITY,
               List.of(
                   loads.service(), new FileService(copy, store), shard, gateway.relayService()));

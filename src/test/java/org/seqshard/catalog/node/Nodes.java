@@ -12,8 +12,6 @@ import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +31,7 @@ import org.seqshard.catalog.Pin;
 import org.seqshard.catalog.Tokens;
 import org.seqshard.cli.local.Ports;
 import org.seqshard.net.Peers;
+import org.seqshard.net.ReleasedPort;
 import org.seqshard.net.RpcServer;
 import org.seqshard.net.Security;
 import org.seqshard.wire.CatalogPeerGrpc;
@@ -116,7 +115,7 @@ final class Nodes implements AutoCloseable {
         };
     var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER);
     int port = Integer.parseInt(name(node).substring(name(node).indexOf(':') + 1));
-    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    var address = ReleasedPort.await(port);
     running.put(
         node, new Node(catalog, RpcServer.start(address, security, catalog.services()), peers));
     return CompletableFuture.runAsync(catalog::join, Thread::startVirtualThread)
