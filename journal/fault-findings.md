@@ -46,11 +46,12 @@ Also tried, with no finding:
 
 ## The third check
 
-It followed the changes to handshakes, mappings and landmarks, and was again made apart from their authors, with new seeds. The figures for the last commit are in [the manual](../docs/testing.md#results). Before it, 10 runs injected 250 faults and compared 1,060,790 answers. None gave a wrong answer or a version that went back, and one broke other rules, as below.
+It followed the changes to handshakes, mappings and landmarks, and was again made apart from their authors, with new seeds. The figures for the last commit are in [the manual](../docs/testing.md#results). Those seven runs had seeds 83001 to 83007. Before them, 13 runs on earlier commits (82001 to 82014) injected 330 faults and compared 1,179,322 answers. None gave a wrong answer or a version that went back, and one broke other rules, as below. Another, 82011, was stopped in its first fault to free its cores; its 5,594 answers were right.
 
 | finding | how it showed | what became of it |
 | --- | --- | --- |
-| **A sound node crashed for lack of memory mappings.** A mapping ended only when the collector found it, a collection was asked for only after 256 MB had been deleted, and each `check` or scrub mapped every file anew. | Seed 82008, the first run with genomes of 1.5 Mb. The node had 65,532 mappings of 13,573 files, half of them deleted, and Linux allows 65,530. Two other voters were restarting, so the catalog then waited for the dead one, which broke three rules. | Open. |
+| **A sound node crashed for lack of memory mappings.** A mapping ended only when the collector found it, a collection was asked for only after 256 MB had been deleted, and each `check` or scrub mapped every file anew. | Seed 82008, the first run with genomes of 1.5 Mb. The node had 65,532 mappings of 13,573 files, half of them deleted, and Linux allows 65,530. Two other voters were restarting, so the catalog then waited for the dead one, which broke three rules. | Fixed in `cc63904` and `81e280b`; see [the options](merges-and-clean-up.md#mappings-run-out-before-bytes-do). Two new runs of that size kept every rule, with at most 22,380 mappings seen on a node. |
+| **A query failed as `INTERNAL`, with gRPC's "Resolution is pending".** Its call raced the renewal of the connection to a node that had been killed. | `FAILURES_ARE_NAMED`, once, in a run made for the fix above (seed 92001) and not counted here. | Fixed in `24db470`: the call ends as unavailable, and another replica is asked. The race is too rare for clean runs to show that; `IdleRaceTest` does. |
 | **One user's joins starved the others.** A join tests its condition on every pair within one step, so 150 million pairs counted as 30,000 rows. | By hand: 90 such queries all stayed in the light lane, and another user's census took 14 s. | Fixed in `82869e3`. The census then took at most 0.2 s, and 38 of the 90 got 429. |
 | **A silent client was never dropped.** Helidon's server accepts a read timeout and does not apply it. | By hand: half an upload, half a query and an empty connection were all open after 600 s. | Fixed in `efac576`. All closed at 120 s. |
 | **A node whose reads hang does not end.** A thread in a page fault keeps the JVM from its next safepoint, which stops the watch on the disk too. | By hand, on a FUSE file system that was stopped for 70 s, twice. The other nodes answered every query within 50 ms. | The manual now says so. |
@@ -81,7 +82,7 @@ It followed the changes to handshakes, mappings and landmarks, and was again mad
 
 This check did not try clock rates, the systemd unit, the limits on copying speed, the largest sizes in the tables of limits, or any figure for speed.
 
-The judge was read again. Its reference shares the file readers and the SQL parser with the engine, hence the separate brute force. It sets no limit on delay short of the queries' 60 s; in six runs searched for it, no light query on a sound node took 3 s while one other was faulty. A fault of two nodes excuses any named refusal until the cluster is whole again.
+The judge was read again. Its reference shares the file readers and the SQL parser with the engine, hence the separate brute force. It sets no limit on delay short of the queries' 60 s; in nine runs searched for it, no light query on a sound node took 3 s while one other was faulty, though the slowest between faults took 4.2 s. A fault of two nodes excuses any named refusal until the cluster is whole again.
 
 ## How the harness is made
 
