@@ -102,3 +102,23 @@ fifth, as each of eight JVMs compiles the same code. Network threads take a thir
 for minutes gave about twice as many answers a CPU second on five times the samples, which suggested that
 calls and compiling cost more than the search. [Admission](admission.md) and [start-up](start-up.md) follow
 that up.
+
+## Before and after landmarks
+
+`bench peers` at full size, with `--bowtie-samples 8`, in three alternating runs on an idle 32-core machine.
+[Landmarks](landmarks.md) are the largest of the changes between the two commits.
+
+| | `8865a17` | `24db470` |
+| --- | --- | --- |
+| mixed traffic, answers a CPU second | 499, 410, 448 | 655, 563, 586 |
+| repeat hits counted, CPU ns a hit | 25.5, 25.4, 22.2 | 17.8, 19.5, 16.2 |
+| bytes a base, related | 0.0382 | 0.0281, 0.0278, 0.0278 |
+| motifs, CPU µs each | 58.5, 64.1, 55.5 | 56.0, 55.7, 61.5 |
+| one census, ms | 0.79, 0.91, 0.85 | 0.88, 0.80, 0.74 |
+| repeat hits listed, CPU ns a row | 257, 289, 273 | 287, 235, 260 |
+| region join, million intervals a CPU second | 17.7, 20.3, 21.1 | 20.4, 21.4, 20.6 |
+| loading, Mb a CPU second, median of five batches | 71.7, 73.5, 75.5 | 74.7, 79.6, 71.1 |
+
+Only the first three rows moved by more than the spread. A single run on another machine had shown a census
+of 0.49 ms, 191 ns a row and 107 Mb a CPU second, which looked like gains and were that machine's. It also gave
+only 448 answers a CPU second, which we cannot explain.
