@@ -19,6 +19,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +47,6 @@ import org.seqshard.gateway.Gateway;
 import org.seqshard.gateway.Search;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.net.Peers;
-import org.seqshard.net.ReleasedPort;
 import org.seqshard.net.RpcServer;
 import org.seqshard.net.Security;
 import org.seqshard.plan.Dataset;
@@ -129,9 +130,11 @@ public final class LoadCluster implements AutoCloseable {
       this.loads = new Loads(view, peers, store, scratch, copy, mostDirect);
       this.shard = new ShardService(store);
       this.gateway = new Gateway(view, peers, shard);
+      // A closed server keeps its port until Netty next selects.
+      Ports.requireFree(port);
       this.server =
           RpcServer.start(
-              ReleasedPort.await(port),
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
               SECURITY,
               List.of(
                   loads.service(), new FileService(copy, store), shard, gateway.relayService()));

@@ -61,7 +61,7 @@ public final class Ports {
   }
 
   /** Else another cluster's node could answer for ours. A node that was just killed gets time. */
-  static void requireFree(int port) {
+  public static void requireFree(int port) {
     if (!Patience.await(Duration.ofSeconds(5), () -> isFree(port))) {
       throw new SeqshardException(
           ErrorCode.CONFLICT,

@@ -12,6 +12,8 @@ import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +33,6 @@ import org.seqshard.catalog.Pin;
 import org.seqshard.catalog.Tokens;
 import org.seqshard.cli.local.Ports;
 import org.seqshard.net.Peers;
-import org.seqshard.net.ReleasedPort;
 import org.seqshard.net.RpcServer;
 import org.seqshard.net.Security;
 import org.seqshard.wire.CatalogPeerGrpc;
@@ -115,7 +116,8 @@ final class Nodes implements AutoCloseable {
         };
     var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER);
     int port = Integer.parseInt(name(node).substring(name(node).indexOf(':') + 1));
-    var address = ReleasedPort.await(port);
+    Ports.requireFree(port);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
     running.put(
         node, new Node(catalog, RpcServer.start(address, security, catalog.services()), peers));
     return CompletableFuture.runAsync(catalog::join, Thread::startVirtualThread)
