@@ -121,7 +121,7 @@
         <configuration>
           <archive>
             <manifest>
-              <mainClass>org.seqshard.cli.Main</mainClass>
+              <mainClass>org.seqshard.tools.cli.Main</mainClass>
               <addClasspath>true</addClasspath>
               <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>

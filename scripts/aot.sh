@@ -14,7 +14,7 @@ rehearse() {
   backdate_jars "$app"
   work=$(mktemp -d "$app/rehearsal.XXXXXX")
   if "${java[@]}" "@$app/jvm/node.options" "-XX:AOTCacheOutput=$work/node.aot" \
-    -cp "$app/seqshard.jar" org.seqshard.cli.Rehearsal "$work/nodes" "$app" "$work/client.aot" \
+    -cp "$app/seqshard.jar" org.seqshard.tools.cli.Rehearsal "$work/nodes" "$app" "$work/client.aot" \
     </dev/null >"$work/log" 2>&1; then
     mkdir -p "$caches"
     mv "$work"/*.aot "$caches"

@@ -8,16 +8,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Set;
-import org.seqshard.formats.InputFile;
+import org.seqshard.formats.text.InputFile;
 import org.seqshard.index.bins.BinRecords;
 import org.seqshard.index.bins.GenomeStager;
 import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.range.BinRangeBuilder;
-import org.seqshard.store.FileStore;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 /**
  * How much text a cohort shares at each bin radius. With the program's jars on the class path:

@@ -22,9 +22,9 @@ import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.FileStore;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 /**
  * In how many families a cohort of 50 Mb genomes stores a single-copy 32-mer of its first sample,

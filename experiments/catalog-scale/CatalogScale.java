@@ -1,7 +1,7 @@
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Tokens;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.JoinNodes;

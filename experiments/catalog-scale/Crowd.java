@@ -12,8 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
-import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.node.ClusterCatalog;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
 
@@ -152,7 +152,7 @@ class Crowd {
           () -> {
             long seen = newest.get();
             long began = System.nanoTime();
-            try (Pin pin = catalog.pin()) {
+            try (StateHold pin = catalog.pin()) {
               waitMicros.recordValue((System.nanoTime() - began) / 1_000);
               stale.addAndGet(pin.state().version() < seen ? 1 : 0);
               newest.accumulateAndGet(pin.state().version(), Math::max);

@@ -1,7 +1,7 @@
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.seqshard.catalog.CatalogState;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.Command;

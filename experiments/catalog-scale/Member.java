@@ -13,11 +13,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.seqshard.catalog.node.ClusterCatalog;
-import org.seqshard.catalog.node.NodeConfig;
-import org.seqshard.net.Peers;
-import org.seqshard.net.RpcServer;
-import org.seqshard.net.Security;
+import org.seqshard.cluster.catalog.node.ClusterCatalog;
+import org.seqshard.cluster.catalog.node.NodeConfig;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Security;
 
 /** One catalog with its own loopback address and folder, which counts the calls that it gets. */
 class Member implements ServerInterceptor {

@@ -1,6 +1,6 @@
-package org.seqshard.replica;
+package org.seqshard.cluster.replica;
 
-import static org.seqshard.replica.SimulatedCluster.MB;
+import static org.seqshard.cluster.replica.SimulatedCluster.MB;
 import static org.seqshard.wire.RangeKind.BIN_RANGE;
 import static org.seqshard.wire.RangeKind.SUFFIX_RANGE;
 
@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Ranges;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.wire.Range;
 
 /**

@@ -12,19 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.InParallel;
-import org.seqshard.formats.SampleInput;
-import org.seqshard.output.OutputFormat;
-import org.seqshard.reference.Reference;
-import org.seqshard.sql.Query;
-import org.seqshard.sql.Sql;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
-import org.seqshard.synth.Motifs;
-import org.seqshard.table.Result;
+import org.seqshard.common.columns.Result;
+import org.seqshard.formats.output.OutputFormat;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.query.sql.Query;
+import org.seqshard.query.sql.Sql;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.reference.Reference;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.tools.synth.Motifs;
 
 /**
  * Compares a cluster of large one-contig genomes with the reference, which streams the same cohort,

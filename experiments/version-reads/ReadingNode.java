@@ -14,15 +14,15 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.node.ClusterCatalog;
-import org.seqshard.catalog.node.NodeConfig;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.node.ClusterCatalog;
+import org.seqshard.cluster.catalog.node.NodeConfig;
+import org.seqshard.cluster.net.Calls;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Security;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.net.Calls;
-import org.seqshard.net.Peers;
-import org.seqshard.net.RpcServer;
-import org.seqshard.net.Security;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogVoterGrpc;
 import org.seqshard.wire.Command;
@@ -111,7 +111,7 @@ class ReadingNode {
   }
 
   static long lease() {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       return pin.state().version();
     } catch (SeqshardException _) {
       return -1;

@@ -2,49 +2,21 @@ package org.seqshard;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 class ArchitectureTest {
-  /** A package may use only those before it. */
+  /** A folder may use only those before it. */
   private static final List<String> LAYERS =
       List.of(
-          "wire",
-          "common",
-          "table",
-          "plan",
-          "store",
-          "spill",
-          "rows",
-          "formats",
-          "output",
-          "index.dna",
-          "index.bins",
-          "index.regions",
-          "index.text",
-          "index.suffix",
-          "index.range",
-          "match",
-          "net",
-          "catalog",
-          "replica",
-          "shard",
-          "gateway",
-          "loci",
-          "sql",
-          "ingest",
-          "upkeep",
-          "reference",
-          "synth",
-          "server",
-          "client",
-          "bench",
-          "cli");
+          "wire", "common", "formats", "index", "cluster", "query", "ingest", "upkeep", "server",
+          "tools");
 
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
@@ -79,8 +51,18 @@ class ArchitectureTest {
   }
 
   @Test
+  void partsOfAFolderPointOneWay() {
+    slices().matching("org.seqshard.(*).(*)..").should().beFreeOfCycles().check(SOURCE);
+  }
+
+  @Test
+  void clientsKnowNothingOfTheServer() {
+    forbid(List.of("tools.client"), packages(List.of("cluster", "query", "ingest", "server")));
+  }
+
+  @Test
   void indexCodeKnowsNothingOfNetworks() {
-    forbid(List.of("store", "index", "match"), "io.grpc..", "io.helidon..", "org.apache.ratis..");
+    forbid(List.of("index"), "io.grpc..", "io.helidon..", "org.apache.ratis..");
   }
 
   /** A class joins this list only with a query in SilentDamageTest that reaches its reads. */
@@ -97,8 +79,6 @@ class ArchitectureTest {
 
   @Test
   void referenceSharesNoSearchTilingOrIntervalCodeWithTheEngine() {
-    forbid(
-        List.of("reference"),
-        packages(List.of("index", "match", "rows", "spill", "shard", "gateway", "loci")));
+    forbid(List.of("tools.reference"), packages(List.of("index", "query")));
   }
 }

@@ -1,7 +1,15 @@
 package org.seqshard.ingest;
 
 import io.grpc.stub.StreamObserver;
-import org.seqshard.net.Calls;
+import org.seqshard.cluster.net.Calls;
+import org.seqshard.ingest.build.BinBuilder;
+import org.seqshard.ingest.build.OrderSender;
+import org.seqshard.ingest.build.SuffixBuilder;
+import org.seqshard.ingest.purge.Sweeper;
+import org.seqshard.ingest.transfer.PartSender;
+import org.seqshard.ingest.transfer.PartSource;
+import org.seqshard.ingest.transfer.Uploads;
+import org.seqshard.ingest.upload.SharedGuide;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.HomesReply;
 import org.seqshard.wire.HomesRequest;
@@ -26,7 +34,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final BinBuilder bins;
   private final SuffixBuilder suffixes;
   private final Sweeper sweeper;
-  private final Couriers couriers;
+  private final OrderSender couriers;
 
   IngestService(
       SharedGuide guide,
@@ -35,7 +43,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
       BinBuilder bins,
       SuffixBuilder suffixes,
       Sweeper sweeper,
-      Couriers couriers) {
+      OrderSender couriers) {
     this.guide = guide;
     this.uploads = uploads;
     this.parts = parts;

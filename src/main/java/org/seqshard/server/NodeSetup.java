@@ -3,7 +3,7 @@ package org.seqshard.server;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import org.seqshard.catalog.node.NodeConfig;
+import org.seqshard.cluster.catalog.node.NodeConfig;
 
 /**
  * All that a node is told at its start.

@@ -7,20 +7,20 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.Ranges;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.gateway.Search;
-import org.seqshard.output.OutputFormat;
-import org.seqshard.plan.Dataset;
+import org.seqshard.common.columns.Result;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.formats.output.OutputFormat;
+import org.seqshard.query.gateway.Search;
+import org.seqshard.query.sql.Query;
+import org.seqshard.query.sql.Sql;
 import org.seqshard.server.routes.Engines;
-import org.seqshard.sql.Query;
-import org.seqshard.sql.Sql;
-import org.seqshard.table.Result;
 import org.seqshard.wire.RangeKind;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +41,7 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
     CompletableFuture.delayedExecutor(LONGEST.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));
     var random = new SplittableRandom();
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       CatalogState state = pin.state();
       Dataset dataset = state.dataset();
       for (int i = 0; i < CENSUSES && !dataset.samples().isEmpty(); i++) {

@@ -19,8 +19,8 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.store.FileFormat;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileFormat;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.FileRef;
 

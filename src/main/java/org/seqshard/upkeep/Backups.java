@@ -10,16 +10,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.replica.Assigner;
+import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.BuildTurns;
-import org.seqshard.replica.Assigner;
-import org.seqshard.replica.FileCopy;
-import org.seqshard.replica.Placement;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FetchRequest;
@@ -35,7 +35,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
   /** Writes a version, by default the newest, without the files that the receiver has. */
   public void write(Optional<String> version, Set<String> had, OutputStream out)
       throws IOException {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       CatalogState state = pin.state();
       manifest(state, version.map(state::versionNamed).orElse(state.version()))
           .writeDelimitedTo(out);

@@ -3,9 +3,9 @@ package org.seqshard.upkeep;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.replica.Placement;
-import org.seqshard.store.FileStore;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.replica.Placement;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 

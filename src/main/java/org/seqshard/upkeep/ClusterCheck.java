@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.Ranges;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.net.Calls;
+import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.net.Calls;
-import org.seqshard.net.Peers;
 import org.seqshard.wire.CheckReply;
 import org.seqshard.wire.CheckRequest;
 import org.seqshard.wire.CheckerGrpc;
@@ -37,7 +37,7 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
       List<String> problems) {}
 
   public Report run() {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       CatalogState state = pin.state();
       List<String> problems = new ArrayList<>(lackingCopies(state));
       List<String> silent = new ArrayList<>();

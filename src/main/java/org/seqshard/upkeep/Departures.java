@@ -1,9 +1,9 @@
 package org.seqshard.upkeep;
 
 import java.util.Optional;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.replica.Placement;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.RemoveNode;

@@ -1,11 +1,11 @@
 package org.seqshard.upkeep;
 
 import java.util.List;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;

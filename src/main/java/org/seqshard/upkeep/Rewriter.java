@@ -3,16 +3,16 @@ package org.seqshard.upkeep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.seqshard.catalog.CatalogState;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.range.BinRangeFiles;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.text.TextIndex;
-import org.seqshard.ingest.Shown;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.ingest.build.VisibleRecords;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -29,11 +29,11 @@ final class Rewriter {
   private static final int LEAST_SPLIT_ENTRIES = 512;
 
   private final FileStore store;
-  private final Shown shown;
+  private final VisibleRecords shown;
 
   Rewriter(FileStore store, CatalogState state) {
     this.store = store;
-    this.shown = new Shown(state.samples());
+    this.shown = new VisibleRecords(state.samples());
   }
 
   /** At most one file of each kind, with the keys from low up to high. */

@@ -2,8 +2,8 @@ package org.seqshard.upkeep;
 
 import java.util.List;
 import java.util.Optional;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.replica.Placement;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.DropReplica;
 import org.seqshard.wire.Range;

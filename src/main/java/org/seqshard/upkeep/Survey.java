@@ -3,8 +3,8 @@ package org.seqshard.upkeep;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.replica.Placement;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.wire.Range;
 
 /** The cluster as this node sees it at one moment. */

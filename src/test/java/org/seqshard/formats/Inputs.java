@@ -22,6 +22,12 @@ import org.junit.jupiter.api.function.Executable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Region;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.fasta.FastaReader;
+import org.seqshard.formats.fasta.FastaSink;
+import org.seqshard.formats.regions.ContigLengths;
+import org.seqshard.formats.regions.RegionSummary;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.text.InputFile;
 
 /** Reads whole inputs into memory for tests. */
 public final class Inputs {
@@ -74,11 +80,11 @@ public final class Inputs {
     return regions;
   }
 
-  static InputFile file(String name, byte[] bytes) {
+  public static InputFile file(String name, byte[] bytes) {
     return new InputFile(name, bytes.length, () -> new ByteArrayInputStream(bytes));
   }
 
-  static byte[] gzip(String... members) throws IOException {
+  public static byte[] gzip(String... members) throws IOException {
     var bytes = new ByteArrayOutputStream();
     for (String member : members) {
       try (var out = new GZIPOutputStream(bytes)) {
@@ -88,7 +94,7 @@ public final class Inputs {
     return bytes.toByteArray();
   }
 
-  static void assertRefused(Executable reading, String... parts) {
+  public static void assertRefused(Executable reading, String... parts) {
     SeqshardException refusal = assertThrows(SeqshardException.class, reading);
     assertEquals(ErrorCode.BAD_INPUT, refusal.code());
     for (String part : parts) {

@@ -18,6 +18,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.common.Region;
 import org.seqshard.common.Strand;
+import org.seqshard.formats.fasta.FastaReader;
+import org.seqshard.formats.fasta.FastaSink;
+import org.seqshard.formats.regions.ContigLengths;
+import org.seqshard.formats.regions.RegionOptions;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.SampleSheet;
+import org.seqshard.formats.text.InputFile;
 
 /** Files written by other tools give the counts that seqkit and bedtools give, or are refused. */
 class PublicFilesTest {

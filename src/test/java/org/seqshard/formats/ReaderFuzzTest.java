@@ -16,6 +16,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Region;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.regions.ContigLengths;
+import org.seqshard.formats.regions.RegionOptions;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.MotifFile;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.sheet.SampleSheet;
 
 /**
  * Whatever happens to a file, it reads soundly or is refused with a line; nothing else is thrown.

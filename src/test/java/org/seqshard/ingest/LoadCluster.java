@@ -33,31 +33,34 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.MemoryCatalog;
-import org.seqshard.catalog.Ranges;
-import org.seqshard.cli.local.Ports;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.MemoryCatalog;
+import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Security;
+import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.cluster.replica.FileService;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.Locus;
 import org.seqshard.common.Strand;
-import org.seqshard.formats.InputFile;
-import org.seqshard.formats.SampleInput;
-import org.seqshard.formats.TrackInput;
-import org.seqshard.gateway.Gateway;
-import org.seqshard.gateway.Search;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TrackTarget;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.common.engine.Engine;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.text.InputFile;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.net.Peers;
-import org.seqshard.net.RpcServer;
-import org.seqshard.net.Security;
-import org.seqshard.plan.Dataset;
-import org.seqshard.plan.Engine;
-import org.seqshard.reference.Reference;
-import org.seqshard.replica.FileCopy;
-import org.seqshard.replica.FileService;
-import org.seqshard.shard.ShardService;
-import org.seqshard.store.FileStore;
-import org.seqshard.table.RowBatch;
-import org.seqshard.table.RowSource;
+import org.seqshard.query.gateway.Gateway;
+import org.seqshard.query.gateway.Search;
+import org.seqshard.query.shard.ShardService;
+import org.seqshard.tools.cli.local.Ports;
+import org.seqshard.tools.reference.Reference;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.JoinNode;
@@ -87,7 +90,7 @@ public final class LoadCluster implements AutoCloseable {
 
   public record Call(Node caller, String node, String method) {}
 
-  LoadCluster(Path folder, int size, int mostDirect) {
+  public LoadCluster(Path folder, int size, int mostDirect) {
     this(folder, size, mostDirect, SETTINGS);
   }
 
@@ -194,7 +197,7 @@ public final class LoadCluster implements AutoCloseable {
   }
 
   /** Spreads the samples over the live nodes. */
-  Change upload(List<SampleInput> samples) {
+  public Change upload(List<SampleInput> samples) {
     List<Node> live = live();
     return new Change(
         IntStream.range(0, samples.size())
@@ -208,15 +211,15 @@ public final class LoadCluster implements AutoCloseable {
     return commit(upload(samples));
   }
 
-  Outcome commit(Change change) {
+  public Outcome commit(Change change) {
     return commit(change, Long.MAX_VALUE);
   }
 
-  Outcome commit(Change change, long since) {
+  public Outcome commit(Change change, long since) {
     return live().getFirst().loads.commit(change, Optional.of(since));
   }
 
-  long suffixEntries() {
+  public long suffixEntries() {
     long entries = 0;
     for (Range range : catalog.state().ranges(RangeKind.SUFFIX_RANGE)) {
       Node replica =

@@ -24,10 +24,12 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.formats.SampleInput;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.ingest.LoadCluster.Node;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 class LoadFaultsTest {
   private static final Cohort COHORT = new Cohort(CohortSpec.related(2, 10_000));

@@ -18,19 +18,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.seqshard.catalog.LateChanges;
-import org.seqshard.client.Answer;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
+import org.seqshard.cluster.catalog.LateChanges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.formats.InputFile;
-import org.seqshard.formats.SampleInput;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.text.InputFile;
 import org.seqshard.server.routes.RunningQueryRoutes.Running;
 import org.seqshard.server.routes.UserRoutes.Granted;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.tools.client.Answer;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 /** The HTTP API of a whole cluster. */
 class ApiTest {

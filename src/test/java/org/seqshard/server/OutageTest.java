@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.seqshard.client.Client;
-import org.seqshard.client.Readiness;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.routes.ClusterStatus;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.Readiness;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 /** What a node says when too many others are down. */
 class OutageTest {

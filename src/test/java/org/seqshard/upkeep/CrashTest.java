@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.seqshard.catalog.Outcome;
+import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.LoadCluster.Node;

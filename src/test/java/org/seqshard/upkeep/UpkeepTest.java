@@ -23,13 +23,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.seqshard.catalog.Outcome;
-import org.seqshard.catalog.Pin;
+import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.BitRot;
 import org.seqshard.ingest.LoadCluster.Node;
-import org.seqshard.replica.Placement;
-import org.seqshard.store.BitRot;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileKind;
@@ -269,7 +269,7 @@ class UpkeepTest {
       test.load();
       Node node = test.node(0);
       List<String> before = node.store.names();
-      try (Pin _ = test.cluster.catalog.at(node.name).pin()) {
+      try (StateHold _ = test.cluster.catalog.at(node.name).pin()) {
         test.settle();
         assertTrue(node.store.names().containsAll(before));
       }

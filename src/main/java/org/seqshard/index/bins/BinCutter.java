@@ -8,8 +8,8 @@ import org.seqshard.index.bins.Landmarks.Landmark;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.Spill;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.spill.Spill;
 
 /**
  * Cuts contigs midway between runs of landmarks that have different {@link Homes}. Text out of any

@@ -2,7 +2,7 @@ package org.seqshard.index.bins;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.seqshard.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.INT;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import org.seqshard.index.dna.Bin;
-import org.seqshard.spill.ByteReader;
+import org.seqshard.index.spill.ByteReader;
 
 /** Reads the contigs of a {@link Directory} one at a time, so that their number costs no heap. */
 public final class ContigReader {

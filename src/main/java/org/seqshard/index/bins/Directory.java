@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.seqshard.index.dna.Bin;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
 
 /**
  * Where one sample's text is, and all that export needs besides its bases. In the terms of {@link

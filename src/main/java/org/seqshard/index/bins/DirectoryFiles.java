@@ -1,6 +1,6 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.google.common.collect.Maps;
@@ -11,9 +11,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.FileOutput;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

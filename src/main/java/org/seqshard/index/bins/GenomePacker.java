@@ -1,7 +1,7 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.formats.EightLetters.CODE_BITS;
-import static org.seqshard.formats.EightLetters.EACH_BYTE;
+import static org.seqshard.formats.fasta.EightLetters.CODE_BITS;
+import static org.seqshard.formats.fasta.EightLetters.EACH_BYTE;
 import static org.seqshard.index.bins.Spelling.LOWER_CASE;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -10,9 +10,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.function.Consumer;
-import org.seqshard.formats.EightLetters;
-import org.seqshard.formats.FastaReader;
-import org.seqshard.formats.FastaSink;
+import org.seqshard.formats.fasta.EightLetters;
+import org.seqshard.formats.fasta.FastaReader;
+import org.seqshard.formats.fasta.FastaSink;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.wire.PackedPiece;
 

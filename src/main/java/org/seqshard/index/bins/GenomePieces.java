@@ -1,7 +1,7 @@
 package org.seqshard.index.bins;
 
 import static org.seqshard.index.dna.Bases.WINDOW;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.formats.ContigNames;
+import org.seqshard.formats.fasta.ContigNames;
 import org.seqshard.index.bins.PackedGenome.Contig;
-import org.seqshard.spill.Spill;
+import org.seqshard.index.spill.Spill;
 import org.seqshard.wire.PackedPiece;
 
 /** Puts a genome together in scratch space, and refuses pieces that no FASTA file would give. */

@@ -4,7 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
-import org.seqshard.spill.Spill;
+import org.seqshard.index.spill.Spill;
 
 /** A {@link Spill} of little-endian longs. */
 final class LongSpill implements AutoCloseable {

@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.formats.ContigNames;
+import org.seqshard.formats.fasta.ContigNames;
 import org.seqshard.wire.PackedPiece;
 
 /** A FASTA file as a stream of {@link PackedPiece}s: a quarter of the bytes, and nothing lost. */

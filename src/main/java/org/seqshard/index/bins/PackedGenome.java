@@ -1,6 +1,6 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.google.common.hash.Hasher;
@@ -10,7 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.seqshard.index.dna.Bases;
-import org.seqshard.spill.Bisect;
+import org.seqshard.index.spill.Bisect;
 
 /**
  * A genome's contigs end to end, outside the heap.

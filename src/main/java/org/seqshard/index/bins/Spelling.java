@@ -1,9 +1,9 @@
 package org.seqshard.index.bins;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.Spill;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.spill.Spill;
 
 /**
  * What two bits a base leave out: case, U for T, and the letters that are no base.

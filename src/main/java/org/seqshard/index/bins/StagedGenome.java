@@ -1,8 +1,8 @@
 package org.seqshard.index.bins;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.spill.Bisect;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.spill.Bisect;
+import org.seqshard.index.store.StoredFile;
 
 /** Reads a STAGED_GENOME file, whose layout {@link GenomeStager} gives. Thread-safe. */
 public final class StagedGenome {

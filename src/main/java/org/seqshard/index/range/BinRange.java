@@ -7,13 +7,13 @@ import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.regions.RegionIndex;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.MarksIndex;
 import org.seqshard.index.text.TextIndex;
 import org.seqshard.index.text.TiledBin;
-import org.seqshard.store.StoredFile;
 import org.seqshard.wire.FileKind;
 
 /** All the files of a bin range, opened for reading. Immutable and thread-safe. */

@@ -8,13 +8,13 @@ import java.util.Map;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.regions.RegionFiles;
 import org.seqshard.index.regions.TrackSlice;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.text.MarksBuilder;
 import org.seqshard.index.text.MarksIndex;
 import org.seqshard.index.text.NewText;
 import org.seqshard.index.text.TextBuilder;
 import org.seqshard.index.text.TextIndex;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

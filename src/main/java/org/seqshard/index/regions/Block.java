@@ -3,13 +3,13 @@ package org.seqshard.index.regions;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * The columns of one block of {@link RegionWriter}, opened for one thread and one request. Each
@@ -127,7 +127,7 @@ final class Block {
 
   long beyond(int number, int list) {
     if (beyond == null) {
-      beyond = table(beyondAt, endAt, Beyond.COLUMNS, lists);
+      beyond = table(beyondAt, endAt, FarRegions.COLUMNS, lists);
     }
     return beyond[number].get(list);
   }

@@ -1,12 +1,12 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.store.FileFormat.BLOCK_BYTES;
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
+import static org.seqshard.index.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.spill.Bisect;
+import org.seqshard.index.spill.Bisect;
 
 /** A place in a section's directory, for one request. Moving on to the next family is cheapest. */
 final class BlockCursor {

@@ -1,7 +1,7 @@
 package org.seqshard.index.regions;
 
 import java.util.BitSet;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * What a directory says of a block.

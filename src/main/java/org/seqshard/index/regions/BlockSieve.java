@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.Conjuncts;
-import org.seqshard.rows.Extent;
+import org.seqshard.index.filter.Conjuncts;
+import org.seqshard.index.filter.Extent;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 

@@ -32,7 +32,7 @@ final class CopyPlan {
 
   private final int[] binsOfContig;
   private final BitSet binsWithLists = new BitSet();
-  private final IntObjectHashMap<BeyondBuilder> beyonds = new IntObjectHashMap<>();
+  private final IntObjectHashMap<FarRegionsBuilder> beyonds = new IntObjectHashMap<>();
   private long neighbourNameBytes;
 
   CopyPlan(List<Bin> unordered, int halo) {
@@ -66,7 +66,7 @@ final class CopyPlan {
     if (!binsWithLists.get(contig)) {
       binsWithLists.set(contig, contig + count);
       if (count > 1) {
-        beyonds.put(contig, new BeyondBuilder(count, this::holdNames));
+        beyonds.put(contig, new FarRegionsBuilder(count, this::holdNames));
       }
     }
     int first = binAt(contig, region.start() - halo);
@@ -121,10 +121,10 @@ final class CopyPlan {
     return new ListHead.Place(bin.chrom(), bin.start(), end, halo);
   }
 
-  Beyond beyond(Bin bin) {
+  FarRegions beyond(Bin bin) {
     int contig = contigs.get(bin.chrom());
     return binsOfContig[contig] == 1
-        ? Beyond.NOTHING
+        ? FarRegions.NOTHING
         : beyonds
             .get(contig)
             .of(

@@ -2,9 +2,9 @@ package org.seqshard.index.regions;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.FitWindow;
-import org.seqshard.rows.Row;
-import org.seqshard.rows.RowFilter;
+import org.seqshard.index.filter.FitWindow;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowFilter;
 
 /** The regions that fit a row, among those within the halo of its bin. For one thread. */
 final class FittingRegions implements Partners {

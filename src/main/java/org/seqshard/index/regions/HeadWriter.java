@@ -6,11 +6,11 @@ import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.RecordSorter;
-import org.seqshard.spill.Spill;
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.spill.RecordSorter;
+import org.seqshard.index.spill.Spill;
+import org.seqshard.index.store.FileOutput;
 
 /**
  * Keeps the heads of a file's blocks aside, and ends the file with them, section by section. A scan

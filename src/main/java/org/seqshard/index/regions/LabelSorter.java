@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.spill.RecordSorter;
+import org.seqshard.index.spill.RecordSorter;
 
 /** Gathers the {@link Labels} of one sample's track, and gives back their entries key by key. */
 final class LabelSorter implements AutoCloseable {

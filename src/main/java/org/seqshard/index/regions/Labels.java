@@ -1,7 +1,7 @@
 package org.seqshard.index.regions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongHashSet;
@@ -11,10 +11,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.plan.Dataset;
-import org.seqshard.rows.Row;
-import org.seqshard.rows.RowCollector;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowCollector;
 import org.seqshard.wire.Scan;
 
 /**

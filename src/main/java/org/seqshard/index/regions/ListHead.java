@@ -1,11 +1,11 @@
 package org.seqshard.index.regions;
 
 import java.util.Comparator;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
 
 /** All of a list but its regions, on its way into a file. */
-record ListHead(Key key, Place place, Beyond beyond, int size) {
+record ListHead(Key key, Place place, FarRegions beyond, int size) {
 
   /**
    * Names a list, and orders the lists of a file.

@@ -3,13 +3,13 @@ package org.seqshard.index.regions;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
-import org.seqshard.rows.FitWindow;
-import org.seqshard.rows.Row;
+import org.seqshard.index.filter.FitWindow;
+import org.seqshard.index.filter.Row;
 import org.seqshard.wire.Field;
 
 /**
  * The region of a track that is nearest to a row. The row must start in its bin: then the nearest
- * region is in the bin's list, or is one of those that its {@link Beyond} has.
+ * region is in the bin's list, or is one of those that its {@link FarRegions} has.
  */
 final class NearestRegion extends Row {
   static final Comparator<@Nullable String> NAME_ORDER =
@@ -19,7 +19,7 @@ final class NearestRegion extends Row {
 
   private final TrackLists track;
   private final FitWindow window;
-  private final Beyond.Visitor offer = this::offer;
+  private final FarRegions.Visitor offer = this::offer;
   private final PoolValues values = new PoolValues();
   private Row left = new Row();
   private long nameAt;
@@ -60,9 +60,9 @@ final class NearestRegion extends Row {
   }
 
   private void searchBeyond(RegionList list) {
-    for (int code = 0; code < Beyond.STRANDS; code++) {
+    for (int code = 0; code < FarRegions.STRANDS; code++) {
       if (window.allows(code)) {
-        Beyond.visitNearest(list, code, offer);
+        FarRegions.visitNearest(list, code, offer);
       }
     }
   }

@@ -1,7 +1,7 @@
 package org.seqshard.index.regions;
 
 import java.util.List;
-import org.seqshard.rows.Row;
+import org.seqshard.index.filter.Row;
 
 /** The one partner that a nearest join gives a row. */
 final class NearestRegions extends Row implements Partners {

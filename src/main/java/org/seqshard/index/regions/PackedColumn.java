@@ -1,14 +1,14 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.seqshard.store.BitPacking;
+import org.seqshard.index.store.BitPacking;
 
 /**
  * Numbers stored as in {@link BitPacking}. Columns with the same rows are written together as a

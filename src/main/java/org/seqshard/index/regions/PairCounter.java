@@ -1,7 +1,7 @@
 package org.seqshard.index.regions;
 
 import org.seqshard.common.Strand;
-import org.seqshard.rows.FitWindow;
+import org.seqshard.index.filter.FitWindow;
 import org.seqshard.wire.Fit;
 
 /**

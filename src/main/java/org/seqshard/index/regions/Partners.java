@@ -1,6 +1,6 @@
 package org.seqshard.index.regions;
 
-import org.seqshard.rows.Row;
+import org.seqshard.index.filter.Row;
 
 /** The regions with which a join pairs a row, looked up in the row's bin. For one thread. */
 public sealed interface Partners permits FittingRegions, NearestRegions {

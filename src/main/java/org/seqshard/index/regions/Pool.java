@@ -6,9 +6,9 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.store.FileFormat;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.store.FileFormat;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * A block's texts and other blobs, known by their offsets. Checks what it reads, for one request.

@@ -1,7 +1,7 @@
 package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.FieldBytes;
+import org.seqshard.index.filter.FieldBytes;
 import org.seqshard.wire.Field;
 
 /** Decodes fields from pools. Samples repeat the same few names, which are decoded once a block. */

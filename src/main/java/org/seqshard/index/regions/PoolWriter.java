@@ -4,8 +4,8 @@ import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.store.FileOutput;
 
 /** Writes one block's {@link Pool}, with each blob once. */
 final class PoolWriter {

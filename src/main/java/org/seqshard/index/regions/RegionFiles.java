@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

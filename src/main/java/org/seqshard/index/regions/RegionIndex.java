@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /** The REGIONS files of one bin range, opened for reading. Thread-safe. */
 public final class RegionIndex {

@@ -2,7 +2,7 @@ package org.seqshard.index.regions;
 
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.Strand;
-import org.seqshard.rows.FitWindow;
+import org.seqshard.index.filter.FitWindow;
 import org.seqshard.wire.Fit;
 
 /**

@@ -1,8 +1,8 @@
 package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.FitWindow;
-import org.seqshard.spill.Bisect;
+import org.seqshard.index.filter.FitWindow;
+import org.seqshard.index.spill.Bisect;
 
 /**
  * A movable view of one bin's regions of one track, in order of start: its own, and copies of all
@@ -131,7 +131,7 @@ public final class RegionList {
         new ListHead.Key(
             family, section.labels(), section.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
-        Beyond.of(this),
+        FarRegions.of(this),
         size);
   }
 

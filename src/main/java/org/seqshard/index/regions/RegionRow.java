@@ -2,7 +2,7 @@ package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
-import org.seqshard.rows.Row;
+import org.seqshard.index.filter.Row;
 import org.seqshard.wire.Field;
 
 /** A region of a list as a row. */

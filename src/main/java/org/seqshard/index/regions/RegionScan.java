@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.plan.Dataset;
-import org.seqshard.rows.Row;
-import org.seqshard.rows.RowCollector;
-import org.seqshard.rows.RowGroups;
-import org.seqshard.table.RowBatch;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowCollector;
+import org.seqshard.index.filter.RowGroups;
 import org.seqshard.wire.Measure;
 import org.seqshard.wire.Scan;
 

@@ -7,9 +7,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.FieldBytes;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.filter.FieldBytes;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.store.FileOutput;
 
 /**
  * Writes a REGIONS file: lists in the order of their keys, in blocks. A block holds lists of one
@@ -46,7 +46,7 @@ final class RegionWriter {
   private final FileOutput out;
   private final HeadWriter heads;
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
-  private final LongArrayList[] beyond = columns(Beyond.COLUMNS);
+  private final LongArrayList[] beyond = columns(FarRegions.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
   private final LongArrayList[] lists = columns(Block.LIST_COLUMNS);
   private final ByteWriter bytes = new ByteWriter();
@@ -90,8 +90,8 @@ final class RegionWriter {
       }
     }
     append(beyond, head.beyond().numbers());
-    for (int slot = 0; slot < Beyond.NAMES; slot++) {
-      beyond[Beyond.NUMBERS + slot].add(pool.add(head.beyond().names()[slot]));
+    for (int slot = 0; slot < FarRegions.NAMES; slot++) {
+      beyond[FarRegions.NUMBERS + slot].add(pool.add(head.beyond().names()[slot]));
     }
     append(
         lists,

@@ -2,8 +2,8 @@ package org.seqshard.index.regions;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * The blocks of one file that hold one track's regions, or its labels.

@@ -1,6 +1,6 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.store.FileFormat.BYTE;
+import static org.seqshard.index.store.FileFormat.BYTE;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
@@ -9,12 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.spill.Bisect;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.RecordSorter;
-import org.seqshard.store.FileOutput;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.spill.Bisect;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.spill.RecordSorter;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * A STAGED_TRACK file: one sample's track, cut into the lists of its bins.
@@ -115,8 +115,8 @@ public final class StagedTrack {
                 slice.generation(),
                 in.smallNumber());
         return labels
-            ? new ListHead(key, ListHead.Place.NOWHERE, Beyond.NOTHING, in.smallNumber())
-            : new ListHead(key, ListHead.Place.read(in), Beyond.read(in), in.smallNumber());
+            ? new ListHead(key, ListHead.Place.NOWHERE, FarRegions.NOTHING, in.smallNumber())
+            : new ListHead(key, ListHead.Place.read(in), FarRegions.read(in), in.smallNumber());
       }
 
       @Override

@@ -3,9 +3,9 @@ package org.seqshard.index.regions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
-import org.seqshard.rows.FieldBytes;
-import org.seqshard.spill.ByteReader;
-import org.seqshard.spill.ByteWriter;
+import org.seqshard.index.filter.FieldBytes;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.wire.Field;
 
 /**

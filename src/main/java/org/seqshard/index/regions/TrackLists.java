@@ -6,9 +6,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.plan.TrackHolders;
-import org.seqshard.rows.Row;
+import org.seqshard.index.filter.Row;
 import org.seqshard.wire.TrackChoice;
 
 /** The lists of one track that a scan reads: its samples', at its version. For one thread. */

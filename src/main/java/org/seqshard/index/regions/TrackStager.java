@@ -10,9 +10,9 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Region;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.dna.Bin;
-import org.seqshard.spill.ByteWriter;
-import org.seqshard.spill.RecordSorter;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.spill.ByteWriter;
+import org.seqshard.index.spill.RecordSorter;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

@@ -1,8 +1,8 @@
 package org.seqshard.index.regions;
 
-import org.seqshard.rows.FitWindow;
-import org.seqshard.rows.Row;
-import org.seqshard.rows.RowFilter;
+import org.seqshard.index.filter.FitWindow;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowFilter;
 
 /** Whether some region of a track fits a row, at any distance. For one thread. */
 final class TrackTest implements RowFilter {
@@ -30,7 +30,7 @@ final class TrackTest implements RowFilter {
     if (clearVisit == track.visit() && window.minEnd() > clearFrom && window.maxStart() < clearTo) {
       return false;
     }
-    return searchList(list) || Beyond.someFits(list, window);
+    return searchList(list) || FarRegions.someFits(list, window);
   }
 
   private boolean searchList(RegionList list) {

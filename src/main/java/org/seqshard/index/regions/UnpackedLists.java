@@ -2,8 +2,8 @@ package org.seqshard.index.regions;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.rows.Row;
-import org.seqshard.rows.RowFilter;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowFilter;
 
 /**
  * A run of a block's lists in plain arrays, for a scan that reads most of them. Lists and regions

@@ -1,6 +1,6 @@
 package org.seqshard.index.suffix;
 
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.store.FileOutput;
 
 /** Writes ints as {@link Lines}. A line must start at a multiple of its size. */
 final class LineWriter {

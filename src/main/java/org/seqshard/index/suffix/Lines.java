@@ -1,11 +1,11 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.store.FileFormat.BYTE;
-import static org.seqshard.store.FileFormat.INT;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.BYTE;
+import static org.seqshard.index.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * Reads cache lines that check themselves: 15 ints, then a hash of them and of the line's place. A

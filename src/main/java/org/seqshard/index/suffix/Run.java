@@ -1,13 +1,13 @@
 package org.seqshard.index.suffix;
 
+import static org.seqshard.index.store.FileFormat.BYTE;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_LINES;
 import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
-import static org.seqshard.store.FileFormat.BYTE;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.spill.Bisect;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.spill.Bisect;
+import org.seqshard.index.store.StoredFile;
 
 /** Where the parts of a file of sorted entries are. For one request, on one thread. */
 final class Run {

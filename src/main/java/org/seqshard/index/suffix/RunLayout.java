@@ -1,16 +1,16 @@
 package org.seqshard.index.suffix;
 
+import static org.seqshard.index.store.FileFormat.INT;
 import static org.seqshard.index.suffix.Entry.KEY_BITS;
 import static org.seqshard.index.suffix.Entry.LEFT_BITS;
 import static org.seqshard.index.suffix.Entry.mask;
-import static org.seqshard.store.FileFormat.INT;
 
 import java.lang.foreign.MemorySegment;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.FileOutput;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * How the entries of one run are packed. A bucket is the entries whose keys share their first

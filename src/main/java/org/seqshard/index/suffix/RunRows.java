@@ -6,7 +6,7 @@ import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 import static org.seqshard.index.suffix.RunLayout.SIEVE_BITS;
 
 import java.util.BitSet;
-import org.seqshard.spill.Bisect;
+import org.seqshard.index.spill.Bisect;
 import org.seqshard.wire.Bound;
 
 /** Reads whole entries of a run, some of one line at a time. For one request, on one thread. */

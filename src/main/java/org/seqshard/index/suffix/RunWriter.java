@@ -3,7 +3,7 @@ package org.seqshard.index.suffix;
 import static com.google.common.base.Preconditions.checkState;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
 
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.store.FileOutput;
 import org.seqshard.wire.FileRef;
 
 /** Writes ascending entries as a run, laid out as {@link RunLayout} says. */

@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.Bound;
 
 /** Chooses where to cut the suffix array into ranges of equal size. */

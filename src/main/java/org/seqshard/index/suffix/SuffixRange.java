@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Probe;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /** The runs of one suffix range, open for seeks. Cheap to open, and thread-safe. */
 public final class SuffixRange {

@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.seqshard.index.dna.Bases;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

@@ -14,7 +14,7 @@ import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.regions.RegionList;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

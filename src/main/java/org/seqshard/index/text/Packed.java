@@ -1,9 +1,9 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
-import org.seqshard.store.BitPacking;
+import org.seqshard.index.store.BitPacking;
 
 /**
  * One column of a {@link Part}: numbers of a fixed width in bits, read in place. No method returns

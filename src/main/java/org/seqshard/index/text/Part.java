@@ -1,12 +1,12 @@
 package org.seqshard.index.text;
 
-import static org.seqshard.store.FileFormat.BLOCK_BYTES;
-import static org.seqshard.store.FileFormat.BYTE;
-import static org.seqshard.store.FileFormat.LONG;
+import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
+import static org.seqshard.index.store.FileFormat.BYTE;
+import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * Some columns of numbers at one place in a file, as {@link PartWriter} laid them out. It checks

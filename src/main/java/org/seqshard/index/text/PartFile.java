@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /** A file that {@link PartFileWriter} wrote. For one request, on one thread. */
 final class PartFile {

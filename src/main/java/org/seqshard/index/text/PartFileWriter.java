@@ -2,8 +2,8 @@ package org.seqshard.index.text;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Optional;
-import org.seqshard.store.FileOutput;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

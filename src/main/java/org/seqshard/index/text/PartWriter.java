@@ -3,8 +3,8 @@ package org.seqshard.index.text;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.seqshard.store.BitPacking;
-import org.seqshard.store.FileOutput;
+import org.seqshard.index.store.BitPacking;
+import org.seqshard.index.store.FileOutput;
 
 /**
  * Collects columns of numbers and writes each in as few bits as its spread needs.

@@ -3,7 +3,7 @@ package org.seqshard.index.text;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.BinText;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileRef;
 
 /** Tiles new bins against a range's dictionaries, one family at a time, into a new TEXT file. */

@@ -1,7 +1,7 @@
 package org.seqshard.index.text;
 
 import java.util.Optional;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 

@@ -2,7 +2,7 @@ package org.seqshard.index.text;
 
 import java.util.List;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.StoredFile;
 
 /** The TEXT files of a bin range, read as one. For one request, on one thread. */
 public final class TextIndex {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileRef;
 
 /** Merges TEXT files, family by family. Dictionaries are kept whole, since offsets never move. */

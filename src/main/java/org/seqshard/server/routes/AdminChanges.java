@@ -1,7 +1,7 @@
 package org.seqshard.server.routes;
 
 import java.util.Optional;
-import org.seqshard.catalog.Catalog;
+import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.wire.Command;
 

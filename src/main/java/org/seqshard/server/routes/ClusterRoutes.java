@@ -3,9 +3,9 @@ package org.seqshard.server.routes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Suggestion;
@@ -37,7 +37,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
 
   /** Whether a query could pin a version now. */
   static boolean hasQuorum(Catalog catalog) {
-    try (Pin _ = catalog.pin()) {
+    try (StateHold _ = catalog.pin()) {
       return true;
     } catch (SeqshardException _) {
       return false;

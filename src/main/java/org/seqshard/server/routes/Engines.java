@@ -2,14 +2,14 @@ package org.seqshard.server.routes;
 
 import java.nio.file.Path;
 import java.util.function.DoubleConsumer;
-import org.seqshard.catalog.CatalogState;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
-import org.seqshard.gateway.ClusterEngine;
-import org.seqshard.gateway.Gateway;
-import org.seqshard.gateway.Search;
-import org.seqshard.loci.Loci;
-import org.seqshard.plan.Dataset;
-import org.seqshard.plan.LocusEngine;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.common.engine.LocusEngine;
+import org.seqshard.query.gateway.ClusterEngine;
+import org.seqshard.query.gateway.Gateway;
+import org.seqshard.query.gateway.Search;
+import org.seqshard.query.join.Loci;
 
 /** Stacks the engine of one query: what a single bin cannot decide, over the shards. */
 public record Engines(Gateway gateway, Path spill) {

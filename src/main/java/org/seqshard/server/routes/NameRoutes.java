@@ -2,9 +2,9 @@ package org.seqshard.server.routes;
 
 import java.io.IOException;
 import java.util.List;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.Pin;
-import org.seqshard.plan.Dataset;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -19,7 +19,7 @@ public record NameRoutes(Catalog catalog) {
   }
 
   private void names(Exchange exchange) throws IOException {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       Dataset dataset = pin.state().dataset();
       exchange.sendJson(
           new Names(

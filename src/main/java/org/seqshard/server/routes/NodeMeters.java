@@ -10,7 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.seqshard.catalog.Catalog;
+import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.server.admission.Admission;
 import org.seqshard.server.admission.Lane;
 

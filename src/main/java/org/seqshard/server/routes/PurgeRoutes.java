@@ -3,7 +3,7 @@ package org.seqshard.server.routes;
 import java.io.IOException;
 import java.util.List;
 import org.seqshard.ingest.Loads;
-import org.seqshard.ingest.PurgeReport;
+import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;

@@ -12,27 +12,27 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.CatalogState;
-import org.seqshard.catalog.Pin;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.gateway.Search;
-import org.seqshard.output.OutputFormat;
-import org.seqshard.plan.Dataset;
-import org.seqshard.plan.LocusEngine;
+import org.seqshard.common.columns.Result;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.common.engine.LocusEngine;
+import org.seqshard.formats.output.OutputFormat;
+import org.seqshard.query.gateway.Search;
+import org.seqshard.query.sql.Query;
+import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
 import org.seqshard.server.admission.Admission.Ticket;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Caller;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
-import org.seqshard.sql.Query;
-import org.seqshard.sql.Sql;
-import org.seqshard.table.Result;
-import org.seqshard.table.RowSource;
 
 /** Admits a query, pins its version, runs it and writes its answer. */
 public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission admission) {
@@ -58,7 +58,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
       exchange.note("sql", shown);
-      try (Pin pin = pin(exchange.caller());
+      try (StateHold pin = pin(exchange.caller());
           LocusEngine engine = engine(pin.state(), exchange, search, ticket)) {
         Result result = sql.run(query, engine, exchange.cancellation());
         try (RowSource _ = result.rows()) {
@@ -83,7 +83,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     return Bytes.concat(start, exchange.body());
   }
 
-  private Pin pin(Caller caller) {
+  private StateHold pin(Caller caller) {
     try {
       caller.requireConfirmed();
       return catalog.pin();

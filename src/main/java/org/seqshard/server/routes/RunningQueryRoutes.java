@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.seqshard.catalog.Catalog;
+import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Caller;
 import org.seqshard.server.http.Exchange;

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.Pin;
-import org.seqshard.catalog.Tokens;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.http.Access;
@@ -36,7 +36,7 @@ public record UserRoutes(Catalog catalog) {
   /** A node cut off from the voters goes by the users that it last knew. */
   public Caller caller(String token) {
     Optional<Caller> caller;
-    try (Pin newest = catalog.pin()) {
+    try (StateHold newest = catalog.pin()) {
       caller = newest.state().userWithToken(token).map(user -> asCaller(user, true));
     } catch (SeqshardException outOfTouch) {
       caller = catalog.current().userWithToken(token).map(user -> asCaller(user, false));
@@ -53,7 +53,7 @@ public record UserRoutes(Catalog catalog) {
   }
 
   private void list(Exchange exchange) throws IOException {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       exchange.sendJson(
           pin.state().head().getUsersMap().values().stream()
               .map(UserRoutes::describe)

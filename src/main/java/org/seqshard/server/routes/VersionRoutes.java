@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.seqshard.catalog.Catalog;
-import org.seqshard.catalog.Pin;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.api.Versions;
+import org.seqshard.common.api.Versions.Version;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -18,15 +20,6 @@ import org.seqshard.wire.VersionRecord;
 public record VersionRoutes(Catalog catalog) {
   private static final long MOST_KEPT = 10_000;
 
-  /**
-   * The newest {@code keep} versions are retained, and the pinned ones besides.
-   *
-   * @param index of the newest catalog state that the node knows
-   */
-  public record Versions(int keep, long index, List<Version> versions) {}
-
-  public record Version(long version, String committed, List<String> pins) {}
-
   public List<Route> routes() {
     return List.of(
         Route.get("/v1/versions", Access.READER, this::list),
@@ -36,7 +29,7 @@ public record VersionRoutes(Catalog catalog) {
   }
 
   private void list(Exchange exchange) throws IOException {
-    try (Pin pin = catalog.pin()) {
+    try (StateHold pin = catalog.pin()) {
       CatalogHead head = pin.state().head();
       exchange.sendJson(
           new Versions(
@@ -67,7 +60,7 @@ public record VersionRoutes(Catalog catalog) {
 
   private void pin(Exchange exchange) throws IOException {
     var request = PinVersion.newBuilder().setName(exchange.required("name"));
-    try (Pin newest = catalog.pin()) {
+    try (StateHold newest = catalog.pin()) {
       request.setVersion(
           exchange.number("version", 0, Long.MAX_VALUE).orElse(newest.state().version()));
     }

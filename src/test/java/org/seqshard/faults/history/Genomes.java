@@ -3,10 +3,10 @@ package org.seqshard.faults.history;
 import com.google.common.hash.Hashing;
 import java.util.Map;
 import java.util.TreeMap;
-import org.seqshard.formats.SampleInput;
-import org.seqshard.formats.TrackInput;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.CohortSpec;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
 
 /** Makes the files of a run's samples. One genome in four is a draft with text of its own. */
 public record Genomes(Cohort related, Cohort strangers) {

@@ -8,14 +8,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.seqshard.catalog.Tokens;
-import org.seqshard.cli.local.Ports;
-import org.seqshard.client.Client;
-import org.seqshard.client.Readiness;
+import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.Patience;
 import org.seqshard.faults.workload.Target;
 import org.seqshard.server.Addresses;
+import org.seqshard.tools.cli.local.Ports;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.Readiness;
 
 /** Node processes that are started one by one, with the command of a real machine. */
 public final class Cluster implements AutoCloseable {

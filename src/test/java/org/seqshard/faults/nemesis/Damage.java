@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.seqshard.store.BitRot;
+import org.seqshard.index.store.BitRot;
 
 /** Spoils files in place. */
 final class Damage {

@@ -6,12 +6,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.seqshard.client.Call;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.faults.workload.Inspector;
 import org.seqshard.faults.workload.Workload;
+import org.seqshard.tools.client.Call;
 
 /** Deals faults from a shuffled deck, each once the cluster has recovered from the last. */
 public record Nemesis(

@@ -13,11 +13,11 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.List;
-import org.seqshard.client.Call;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.workload.Backup;
 import org.seqshard.faults.workload.Inspector;
 import org.seqshard.faults.workload.Target;
+import org.seqshard.tools.client.Call;
 
 /** Faults of several steps. */
 final class Plots {

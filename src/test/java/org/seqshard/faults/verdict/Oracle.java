@@ -12,14 +12,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.columns.Result;
 import org.seqshard.faults.history.Genomes;
 import org.seqshard.faults.history.Rows;
 import org.seqshard.faults.history.Sample;
-import org.seqshard.output.OutputFormat;
-import org.seqshard.reference.Reference;
-import org.seqshard.sql.Query;
-import org.seqshard.sql.Sql;
-import org.seqshard.table.Result;
+import org.seqshard.formats.output.OutputFormat;
+import org.seqshard.query.sql.Query;
+import org.seqshard.query.sql.Sql;
+import org.seqshard.tools.reference.Reference;
 
 /** The reference, over every form that any sample ever had, each under its number as a name. */
 final class Oracle implements AutoCloseable {

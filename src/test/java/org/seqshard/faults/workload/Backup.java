@@ -6,11 +6,11 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.Set;
-import org.seqshard.client.Answer;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.server.routes.UpkeepRoutes.BackupRequest;
 import org.seqshard.server.routes.UpkeepRoutes.Restored;
+import org.seqshard.tools.client.Answer;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 import org.seqshard.upkeep.BackupFolder;
 
 /** Backs up and restores with the calls that the command line makes. */

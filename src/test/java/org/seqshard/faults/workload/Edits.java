@@ -1,8 +1,8 @@
 package org.seqshard.faults.workload;
 
-import static org.seqshard.synth.Cohort.GENE;
-import static org.seqshard.synth.Cohort.PEAK;
-import static org.seqshard.synth.Cohort.PROMOTER;
+import static org.seqshard.tools.synth.Cohort.GENE;
+import static org.seqshard.tools.synth.Cohort.PEAK;
+import static org.seqshard.tools.synth.Cohort.PROMOTER;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Edit.Kind;
 import org.seqshard.faults.history.Sample;
-import org.seqshard.synth.Cohort;
+import org.seqshard.tools.synth.Cohort;
 
 /** Draws the edits of one writer, whose samples no other touches. */
 final class Edits {

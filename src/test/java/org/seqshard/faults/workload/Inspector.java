@@ -7,12 +7,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.server.routes.ClusterStatus;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 import org.seqshard.upkeep.ClusterCheck;
 
 /** Waits for a cluster to recover, and records whether it did. */

@@ -3,8 +3,8 @@ package org.seqshard.faults.workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.seqshard.synth.Cohort;
-import org.seqshard.synth.Motifs;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.Motifs;
 
 /**
  * The queries of a run. Each row starts with its sample and depends on no other, which lets the

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.client.Answer;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Failure;
 import org.seqshard.faults.history.Rows;
+import org.seqshard.tools.client.Answer;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 
 /** Sends queries, each once and to one node, so that no retry hides a failure. */
 record Reader(Session session, SplittableRandom random) {

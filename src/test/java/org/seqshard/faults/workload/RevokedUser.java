@@ -7,13 +7,13 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Failure;
 import org.seqshard.server.routes.UserRoutes;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 
 /** Adds admins, revokes each some time later, and then has it try a query and a change. */
 final class RevokedUser {

@@ -1,9 +1,9 @@
 package org.seqshard.faults.workload;
 
 import java.util.concurrent.atomic.LongAccumulator;
-import org.seqshard.client.Client;
 import org.seqshard.faults.history.Genomes;
 import org.seqshard.faults.history.Recorder;
+import org.seqshard.tools.client.Client;
 
 /**
  * What the clients of a run share.

@@ -17,14 +17,14 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Genomes;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.server.routes.UserRoutes;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 
 /** Runs all the clients at once. */
 public final class Workload implements AutoCloseable {

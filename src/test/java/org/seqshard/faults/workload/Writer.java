@@ -5,21 +5,21 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
-import org.seqshard.client.Loader;
-import org.seqshard.client.Progress;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Failure;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.faults.history.Sample;
-import org.seqshard.formats.Amendment;
-import org.seqshard.formats.SampleInput;
-import org.seqshard.ingest.Change;
-import org.seqshard.ingest.Outcome;
-import org.seqshard.ingest.PurgeReport;
+import org.seqshard.formats.sheet.Amendment;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.ingest.purge.PurgeReport;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.Loader;
+import org.seqshard.tools.client.Progress;
 
 /** Changes the data through the code that the command line uses. */
 record Writer(Session session) {

@@ -40,7 +40,7 @@ import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.store.FileStore;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.PackedPiece;
 
 class GenomeStagerTest {

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.store.BitRot;
-import org.seqshard.store.FileStore;
-import org.seqshard.store.StoredFile;
+import org.seqshard.index.store.BitRot;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileKind;
 
 class LinesTest {

@@ -27,10 +27,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.seqshard.client.Call;
-import org.seqshard.client.Client;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 
 @Timeout(120)
 class HttpServiceTest {

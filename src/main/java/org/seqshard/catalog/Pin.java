@@ -1,9 +1,0 @@
-package org.seqshard.catalog;
-
-/** A state whose files stay on disk until this is closed. */
-public record Pin(CatalogState state, Runnable release) implements AutoCloseable {
-  @Override
-  public void close() {
-    release.run();
-  }
-}

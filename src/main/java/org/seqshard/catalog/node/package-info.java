@@ -1,8 +1,0 @@
-/**
- * The catalog as one node runs it: joining, following changes, heartbeats and submitting commands.
- * It uses platform threads, since virtual ones wait behind a busy query on a node with one core.
- */
-@NullMarked
-package org.seqshard.catalog.node;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A cluster of node processes on this machine, all described by one folder. */
-@NullMarked
-package org.seqshard.cli.local;
-
-import org.jspecify.annotations.NullMarked;

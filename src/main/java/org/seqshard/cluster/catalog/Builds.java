@@ -1,0 +1,146 @@
+package org.seqshard.cluster.catalog;
+
+import static org.seqshard.cluster.catalog.Draft.require;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.seqshard.cluster.catalog.CatalogState.Layout;
+import org.seqshard.wire.BeginBuild;
+import org.seqshard.wire.BuildRecord;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.RestoreVersion;
+import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.VersionRecord;
+
+/** The commands that register the one build and turn it into a version. */
+final class Builds {
+  private Builds() {}
+
+  static void begin(Draft draft, BeginBuild begin, long millis) {
+    BuildRecord running = draft.head.getBuild();
+    require(
+        !draft.head.hasBuild() || running.getId() == begin.getTakeOver(),
+        "%s is building a version.",
+        running.getBuilder().getNode());
+    require(
+        draft.isRunning(begin.getBuilder()), "%s has not joined.", begin.getBuilder().getNode());
+    draft.head.setBuild(
+        BuildRecord.newBuilder()
+            .setId(draft.head.getIndex())
+            .setBuilder(begin.getBuilder())
+            .setStartedMillis(millis));
+    // Those ahead have let their turn pass, and join again if they still wait.
+    List<String> queue = List.copyOf(draft.head.getBuildQueueList());
+    int place = queue.indexOf(begin.getBuilder().getNode());
+    draft.head.clearBuildQueue();
+    draft.head.addAllBuildQueue(place < 0 ? List.of() : queue.subList(place + 1, queue.size()));
+  }
+
+  static void queue(Draft draft, String node) {
+    if (!draft.head.getBuildQueueList().contains(node)) {
+      draft.head.addBuildQueue(node);
+    }
+  }
+
+  static void end(Draft draft, long build) {
+    if (draft.head.getBuild().getId() == build) {
+      draft.head.clearBuild();
+    }
+  }
+
+  static void commit(Draft draft, CommitVersion commit, long millis) {
+    boolean changesFiles =
+        commit.getPurge() || commit.getNewRangesCount() + commit.getAdditionsCount() > 0;
+    if (changesFiles || commit.getBuild() != 0) {
+      finishBuild(draft, commit.getBuild());
+    }
+    require(
+        commit.getParentVersion() == draft.head.getVersion(),
+        "The change builds on version %d, but the newest is %d.",
+        commit.getParentVersion(),
+        draft.head.getVersion());
+    if (commit.getPurge()) {
+      draft.layout = Layout.of(List.of());
+      draft.head.clearVersions().clearPins().clearUnpurgedSamples();
+    }
+    draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + commit.getEndedCount());
+    RangeChanges.addFiles(draft, commit.getAdditionsList());
+    RangeChanges.create(draft, commit.getNewRangesList());
+    long version = commit.getParentVersion() + 1;
+    publish(draft, version, changeRecords(draft.samples.records(), commit, version), millis);
+  }
+
+  static void restore(Draft draft, RestoreVersion restore, long millis) {
+    finishBuild(draft, restore.getBuild());
+    require(draft.head.getVersion() == 0, "A backup can only be restored into an empty cluster.");
+    int minCopies = draft.head.getSettings().getMinCopies();
+    draft
+        .head
+        .setSettings(restore.getSettings().toBuilder().setMinCopies(minCopies))
+        .setNextSampleId(restore.getNextSampleId())
+        .setSkippedGenerations(
+            (int) Math.max(0, restore.getNextGeneration() - restore.getVersion() - 1))
+        .clearVersions()
+        .clearPins();
+    RangeChanges.create(draft, restore.getRangesList());
+    long version = restore.getVersion();
+    List<SampleRecord> shown =
+        restore.getSamplesList().stream()
+            .filter(r -> r.getFromVersion() <= version)
+            .filter(r -> r.getUntilVersion() == 0 || version < r.getUntilVersion())
+            .map(r -> r.toBuilder().clearUntilVersion().build())
+            .toList();
+    draft.head.setUnpurgedSamples(Math.max(0, restore.getNextSampleId() - shown.size()));
+    publish(draft, version, shown, millis);
+  }
+
+  private static void finishBuild(Draft draft, long build) {
+    require(
+        draft.head.hasBuild() && draft.head.getBuild().getId() == build,
+        "Build %d is no longer registered.",
+        build);
+    draft.head.clearBuild();
+  }
+
+  private static List<SampleRecord> changeRecords(
+      List<SampleRecord> before, CommitVersion commit, long version) {
+    Set<Integer> ending = new HashSet<>(commit.getEndedList());
+    commit.getStartedList().forEach(record -> ending.add(record.getId()));
+    List<SampleRecord> after = new ArrayList<>(before.size() + commit.getStartedCount());
+    for (SampleRecord record : before) {
+      boolean ends = record.getUntilVersion() == 0 && ending.contains(record.getId());
+      after.add(ends ? record.toBuilder().setUntilVersion(version).build() : record);
+    }
+    for (SampleRecord record : commit.getStartedList()) {
+      var started = record.toBuilder().setFromVersion(version).clearUntilVersion();
+      if (record.getAddedVersion() == 0) {
+        started.setAddedVersion(version);
+      }
+      after.add(started.build());
+    }
+    return after;
+  }
+
+  private static void publish(Draft draft, long version, List<SampleRecord> records, long millis) {
+    Set<String> names = new HashSet<>();
+    Set<Integer> ids = new HashSet<>();
+    int nextId = draft.head.getNextSampleId();
+    for (SampleRecord record : records) {
+      if (record.getUntilVersion() == 0) {
+        require(
+            names.add(record.getName()) && ids.add(record.getId()),
+            "Sample %s would be stored twice.",
+            record.getName());
+        nextId = Math.max(nextId, record.getId() + 1);
+      }
+    }
+    draft
+        .head
+        .setVersion(version)
+        .setNextSampleId(nextId)
+        .addVersions(VersionRecord.newBuilder().setVersion(version).setCommittedMillis(millis));
+    Retention.trim(draft, records);
+  }
+}

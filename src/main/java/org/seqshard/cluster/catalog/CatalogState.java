@@ -1,0 +1,229 @@
+package org.seqshard.cluster.catalog;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.wire.BuildRecord;
+import org.seqshard.wire.CatalogHead;
+import org.seqshard.wire.CatalogImage;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.Settings;
+import org.seqshard.wire.UserRecord;
+import org.seqshard.wire.VersionRecord;
+
+/**
+ * The catalog at one index. Immutable. What a command leaves alone is shared with the next state,
+ * so a Range, a list of ranges or a Dataset can key a cache by its identity.
+ */
+public final class CatalogState {
+  private static final int FORMAT = 1;
+  private static final int DEFAULT_KEEP_VERSIONS = 10;
+  private static final int CACHED_DATASETS = 3;
+
+  private final CatalogHead head;
+  private final ImmutableSortedMap<String, NodeRecord> nodes;
+  private final Layout layout;
+  private final Samples samples;
+
+  /** All ranges, in order of kind and then of key. */
+  record Layout(
+      ImmutableList<Range> all,
+      List<Range> bins,
+      List<Range> suffixes,
+      Supplier<Map<Integer, Range>> byId) {
+    static Layout of(List<Range> ordered) {
+      var all = ImmutableList.copyOf(ordered);
+      int bins = (int) all.stream().filter(r -> r.getKind() == RangeKind.BIN_RANGE).count();
+      return new Layout(
+          all,
+          all.subList(0, bins),
+          all.subList(bins, all.size()),
+          Suppliers.memoize(() -> Maps.uniqueIndex(all, Range::getId)));
+    }
+  }
+
+  record Samples(ImmutableList<SampleRecord> records, Cache<Long, Dataset> datasets) {
+    static Samples of(List<SampleRecord> records) {
+      var cache = Caffeine.newBuilder().maximumSize(CACHED_DATASETS).executor(Runnable::run);
+      return new Samples(ImmutableList.copyOf(records), cache.build());
+    }
+  }
+
+  CatalogState(
+      CatalogHead head,
+      ImmutableSortedMap<String, NodeRecord> nodes,
+      Layout layout,
+      Samples samples) {
+    this.head = head;
+    this.nodes = nodes;
+    this.layout = layout;
+    this.samples = samples;
+  }
+
+  /** A new cluster at version 0, whose one node is its one voter. */
+  public static CatalogState found(
+      long cluster, Settings settings, NodeRecord founder, UserRecord admin) {
+    var head =
+        CatalogHead.newBuilder()
+            .setCluster(cluster)
+            .setIndex(1)
+            .setEpoch(1)
+            .setSettings(settings)
+            .addVoters(founder.getName())
+            .setNextRangeId(1)
+            .setKeepVersions(DEFAULT_KEEP_VERSIONS)
+            .addVersions(VersionRecord.getDefaultInstance())
+            .putUsers(admin.getName(), admin);
+    return of(CatalogImage.newBuilder().setFormat(FORMAT).setHead(head).addNodes(founder).build());
+  }
+
+  public static CatalogState of(CatalogImage image) {
+    if (image.getFormat() != FORMAT) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "The catalog has format %d, and this program reads format %d. Upgrade the node."
+              .formatted(image.getFormat(), FORMAT));
+    }
+    return new CatalogState(
+        image.getHead(),
+        ImmutableSortedMap.copyOf(Maps.uniqueIndex(image.getNodesList(), NodeRecord::getName)),
+        Layout.of(image.getRangesList()),
+        Samples.of(image.getSamplesList()));
+  }
+
+  public CatalogImage toImage() {
+    return CatalogImage.newBuilder()
+        .setFormat(FORMAT)
+        .setHead(head)
+        .addAllNodes(nodes.values())
+        .addAllRanges(ranges())
+        .addAllSamples(samples())
+        .build();
+  }
+
+  /** The state at the next index. Throws a SeqshardException if the command is refused. */
+  public CatalogState apply(Command command) {
+    return new Draft(head, nodes, layout, samples).apply(command);
+  }
+
+  /**
+   * This state with other voters, on an operator's word. The index leaps, so that it is above that
+   * of any later change which only the lost voters had, and every node takes the new state whole.
+   */
+  public CatalogState recovered(List<String> voters) {
+    long index = index() + (1L << 32);
+    var changed = head.toBuilder().setIndex(index).setEpoch(index).clearBuild().clearVoters();
+    return new CatalogState(changed.addAllVoters(voters).build(), nodes, layout, samples);
+  }
+
+  /** Also has the pins, the users and the retained versions. */
+  public CatalogHead head() {
+    return head;
+  }
+
+  public long index() {
+    return head.getIndex();
+  }
+
+  public long epoch() {
+    return head.getEpoch();
+  }
+
+  public long version() {
+    return head.getVersion();
+  }
+
+  public Settings settings() {
+    return head.getSettings();
+  }
+
+  public List<String> voters() {
+    return head.getVotersList();
+  }
+
+  /** By name, in order. */
+  public Map<String, NodeRecord> nodes() {
+    return nodes;
+  }
+
+  /** The node's present run. Take it before copying files to the node, never after. */
+  public Holder holder(String node) {
+    NodeRecord record = nodes.get(node);
+    if (record == null) {
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, node + " has left the cluster.");
+    }
+    return Holder.newBuilder().setNode(node).setBoot(record.getBoot()).build();
+  }
+
+  /** Bin ranges and then suffix ranges, each in key order. None before the first load. */
+  public List<Range> ranges() {
+    return layout.all();
+  }
+
+  public List<Range> ranges(RangeKind kind) {
+    return kind == RangeKind.BIN_RANGE ? layout.bins() : layout.suffixes();
+  }
+
+  public Optional<Range> range(int id) {
+    return Optional.ofNullable(layout.byId().get().get(id));
+  }
+
+  /** Every record that some retained version shows. A merge may drop what none of them names. */
+  public List<SampleRecord> samples() {
+    return samples.records();
+  }
+
+  public int nextSampleId() {
+    return head.getNextSampleId();
+  }
+
+  /** For new tracks: above the generation of every track in the files. */
+  public int nextGeneration() {
+    return Math.toIntExact(version() + head.getSkippedGenerations() + 1);
+  }
+
+  public Optional<BuildRecord> build() {
+    return head.hasBuild() ? Optional.of(head.getBuild()) : Optional.empty();
+  }
+
+  public Dataset dataset() {
+    return dataset(version());
+  }
+
+  /** Throws UNKNOWN_NAME unless the version is retained. */
+  public Dataset dataset(long version) {
+    if (version != version()) {
+      Retention.requireRetained(head, version);
+    }
+    return samples.datasets().get(version, v -> new Dataset(v, samples.records()));
+  }
+
+  /** The version that a number or a pin names. Throws UNKNOWN_NAME if there is no such pin. */
+  public long versionNamed(String numberOrPin) {
+    Long number = Longs.tryParse(numberOrPin);
+    return number == null ? Retention.pinned(head, numberOrPin) : number;
+  }
+
+  public Optional<UserRecord> userWithToken(String token) {
+    var hash = Tokens.hash(token);
+    return head.getUsersMap().values().stream()
+        .filter(user -> user.getTokenHash().equals(hash))
+        .findAny();
+  }
+}

@@ -1,0 +1,110 @@
+package org.seqshard.cluster.catalog;
+
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.seqshard.cluster.catalog.CatalogState.Layout;
+import org.seqshard.cluster.catalog.CatalogState.Samples;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.CatalogHead;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Range;
+
+/** The next state while one command makes it. A refusal throws, and the draft is thrown away. */
+final class Draft {
+  final CatalogHead.Builder head;
+  ImmutableSortedMap<String, NodeRecord> nodes;
+  Layout layout;
+  Samples samples;
+
+  Draft(
+      CatalogHead head,
+      ImmutableSortedMap<String, NodeRecord> nodes,
+      Layout layout,
+      Samples samples) {
+    this.head = head.toBuilder().setIndex(head.getIndex() + 1);
+    this.nodes = nodes;
+    this.layout = layout;
+    this.samples = samples;
+  }
+
+  CatalogState apply(Command command) {
+    long millis = command.getTimeMillis();
+    require(
+        command.getClaim() == 0 || command.getClaim() >= head.getFence(),
+        "The change took so long that its files may have been cleaned up.");
+    LateChanges.admit(this, command);
+    switch (command.getChangeCase()) {
+      case JOIN_NODES -> Membership.join(this, command.getJoinNodes().getJoinsList());
+      case DRAIN_NODE -> Membership.drain(this, command.getDrainNode());
+      case REMOVE_NODE -> Membership.remove(this, command.getRemoveNode().getNode());
+      case SET_VOTERS -> Membership.setVoters(this, command.getSetVoters());
+      case QUEUE_BUILD -> Builds.queue(this, command.getQueueBuild());
+      case BEGIN_BUILD -> Builds.begin(this, command.getBeginBuild(), millis);
+      case END_BUILD -> Builds.end(this, command.getEndBuild().getBuild());
+      case COMMIT_VERSION -> Builds.commit(this, command.getCommitVersion(), millis);
+      case RESTORE_VERSION -> Builds.restore(this, command.getRestoreVersion(), millis);
+      case REPLACE_FILES -> RangeChanges.replaceFiles(this, command.getReplaceFiles());
+      case SPLIT_RANGE -> RangeChanges.split(this, command.getSplitRange());
+      case ADD_REPLICA -> RangeChanges.addReplica(this, command.getAddReplica());
+      case DROP_REPLICA -> RangeChanges.dropReplica(this, command.getDropReplica());
+      case ASSIGN_GROUPS -> Assignments.assign(this, command.getAssignGroups());
+      case PUT_USER -> Users.put(this, command.getPutUser(), millis);
+      case REMOVE_USER -> Users.remove(this, command.getRemoveUser());
+      case PIN_VERSION -> Retention.pin(this, command.getPinVersion());
+      case UNPIN_VERSION -> Retention.unpin(this, command.getUnpinVersion());
+      case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions());
+      case RAISE_FENCE -> head.setFence(Math.max(head.getFence(), command.getRaiseFence()));
+      // Refusing would let this node's state part from that of nodes that know the command.
+      case CHANGE_NOT_SET ->
+          throw new IllegalStateException("The catalog has a newer command. Upgrade this node.");
+    }
+    return new CatalogState(head.build(), nodes, layout, samples);
+  }
+
+  /** Marks a change that all nodes must start to show at the same moment. */
+  void startEpoch() {
+    head.setEpoch(head.getIndex());
+  }
+
+  boolean isRunning(Holder holder) {
+    NodeRecord node = nodes.get(holder.getNode());
+    return node != null && node.getBoot() == holder.getBoot();
+  }
+
+  Range range(int id) {
+    for (Range range : layout.all()) {
+      if (range.getId() == id) {
+        return range;
+      }
+    }
+    throw conflict("Range %d is gone.", id);
+  }
+
+  void changeRanges(UnaryOperator<Range> change) {
+    List<Range> changed = layout.all().stream().map(change).toList();
+    if (!changed.equals(layout.all())) {
+      layout = Layout.of(changed);
+    }
+  }
+
+  void putRange(Range changed) {
+    changeRanges(range -> range.getId() == changed.getId() ? changed : range);
+  }
+
+  @FormatMethod
+  static void require(boolean condition, String reason, Object... arguments) {
+    if (!condition) {
+      throw conflict(reason, arguments);
+    }
+  }
+
+  @FormatMethod
+  static SeqshardException conflict(String reason, Object... arguments) {
+    return new SeqshardException(ErrorCode.CONFLICT, reason.formatted(arguments));
+  }
+}

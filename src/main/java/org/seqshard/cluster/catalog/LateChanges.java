@@ -1,0 +1,62 @@
+package org.seqshard.cluster.catalog;
+
+import java.util.Optional;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.CatalogHeadOrBuilder;
+import org.seqshard.wire.Command;
+
+/**
+ * Refuses an admin's change if its subject has changed since the index that its client saw: the
+ * request may have lain in a paused node's socket. A subject is a user, a node, or which versions
+ * are retained.
+ */
+public final class LateChanges {
+  public static final String REFUSAL = "Another change came first. Send this again.";
+
+  /** Subjects share slots, so the state stays small and keeps no names. A clash costs a retry. */
+  private static final int SLOTS = 256;
+
+  private static final String VERSIONS = "versions";
+
+  private LateChanges() {}
+
+  /** Whether a purge whose client saw this index would be refused. */
+  public static boolean isLateForPurge(CatalogState state, long sinceIndex) {
+    return isLate(state.head(), VERSIONS, sinceIndex);
+  }
+
+  static void admit(Draft draft, Command command) {
+    subject(command)
+        .ifPresent(
+            subject -> {
+              if (command.hasSinceIndex() && isLate(draft.head, subject, command.getSinceIndex())) {
+                throw new SeqshardException(ErrorCode.UNAVAILABLE, REFUSAL);
+              }
+              draft.head.putChangedIndexes(slot(subject), draft.head.getIndex());
+            });
+  }
+
+  private static Optional<String> subject(Command command) {
+    return switch (command.getChangeCase()) {
+      case PUT_USER -> Optional.of("user " + command.getPutUser().getName());
+      case REMOVE_USER -> Optional.of("user " + command.getRemoveUser());
+      case DRAIN_NODE -> Optional.of("node " + command.getDrainNode().getNode());
+      case PIN_VERSION, UNPIN_VERSION, KEEP_VERSIONS -> Optional.of(VERSIONS);
+      // A purge must not erase a sample that was removed after its client gave up.
+      case COMMIT_VERSION ->
+          command.getCommitVersion().getPurge() || command.getCommitVersion().getEndedCount() > 0
+              ? Optional.of(VERSIONS)
+              : Optional.empty();
+      default -> Optional.empty();
+    };
+  }
+
+  private static boolean isLate(CatalogHeadOrBuilder head, String subject, long sinceIndex) {
+    return head.getChangedIndexesOrDefault(slot(subject), 0) > sinceIndex;
+  }
+
+  private static int slot(String subject) {
+    return Math.floorMod(subject.hashCode(), SLOTS);
+  }
+}

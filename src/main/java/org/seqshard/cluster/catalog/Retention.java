@@ -1,0 +1,79 @@
+package org.seqshard.cluster.catalog;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.seqshard.cluster.catalog.CatalogState.Samples;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.CatalogHeadOrBuilder;
+import org.seqshard.wire.PinVersion;
+import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.VersionRecord;
+
+/** Which versions can still be read. One that has ended never comes back: merges drop its data. */
+final class Retention {
+  private static final int MAX_KEEP_VERSIONS = 10_000;
+
+  private Retention() {}
+
+  static void requireRetained(CatalogHeadOrBuilder head, long version) {
+    if (head.getVersionsList().stream().noneMatch(kept -> kept.getVersion() == version)) {
+      throw new SeqshardException(
+          ErrorCode.UNKNOWN_NAME,
+          "Version %d is not retained. The newest is %d, and the oldest retained is %d."
+              .formatted(version, head.getVersion(), head.getVersions(0).getVersion()));
+    }
+  }
+
+  static long pinned(CatalogHeadOrBuilder head, String name) {
+    return Names.known("pin", name, head.getPinsMap());
+  }
+
+  static void pin(Draft draft, PinVersion pin) {
+    Names.requireValid("pin", pin.getName());
+    requireRetained(draft.head, pin.getVersion());
+    long before = draft.head.getPinsOrDefault(pin.getName(), pin.getVersion());
+    Draft.require(
+        before == pin.getVersion(),
+        "\"%s\" already names version %d. Unpin it first.",
+        pin.getName(),
+        before);
+    draft.head.putPins(pin.getName(), pin.getVersion());
+    draft.startEpoch();
+  }
+
+  static void unpin(Draft draft, String name) {
+    pinned(draft.head, name);
+    draft.head.removePins(name);
+    trim(draft, draft.samples.records());
+  }
+
+  static void keep(Draft draft, int versions) {
+    if (versions < 1 || versions > MAX_KEEP_VERSIONS) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT, "Keep from 1 to " + MAX_KEEP_VERSIONS + " versions.");
+    }
+    draft.head.setKeepVersions(versions);
+    trim(draft, draft.samples.records());
+  }
+
+  /** Ends the versions that nothing keeps, and keeps of the records those that the rest show. */
+  static void trim(Draft draft, List<SampleRecord> records) {
+    long firstRecent = draft.head.getVersion() - draft.head.getKeepVersions() + 1;
+    var pinned = new TreeSet<>(draft.head.getPinsMap().values());
+    List<VersionRecord> kept =
+        draft.head.getVersionsList().stream()
+            .filter(v -> v.getVersion() >= firstRecent || pinned.contains(v.getVersion()))
+            .toList();
+    draft.head.clearVersions().addAllVersions(kept);
+    var numbers = new TreeSet<>(kept.stream().map(VersionRecord::getVersion).toList());
+    draft.samples = Samples.of(records.stream().filter(r -> isShown(r, numbers)).toList());
+    draft.startEpoch();
+  }
+
+  private static boolean isShown(SampleRecord record, NavigableSet<Long> versions) {
+    return record.getUntilVersion() == 0
+        || !versions.subSet(record.getFromVersion(), record.getUntilVersion()).isEmpty();
+  }
+}

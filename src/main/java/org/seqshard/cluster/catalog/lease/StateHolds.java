@@ -1,0 +1,147 @@
+package org.seqshard.cluster.catalog.lease;
+
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.Forecast;
+
+/** Hands out pins, and makes a query wait in the rare moments that no lease covers. Thread-safe. */
+public final class StateHolds {
+  private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** How many times its patience a query waits while there is reason to expect news. */
+  private static final int PATIENCE_WHILE_EXPECTING = 3;
+
+  private final long origin = System.nanoTime();
+  private final Leases leases = new Leases();
+  private final SortedMultiset<Long> pinned = TreeMultiset.create();
+  private final Runnable askVoters;
+  private final BooleanSupplier expectsNews;
+  private final LongSupplier listeningClock;
+  private long oldestWithFiles;
+  private long gaveUpAt = -1;
+
+  /**
+   * None of the three may block.
+   *
+   * @param askVoters asks them for forecasts
+   * @param expectsNews whether a connection is being made or a change fetched
+   * @param listeningClock stands still while this process could not hear an answer
+   */
+  public StateHolds(Runnable askVoters, BooleanSupplier expectsNews, LongSupplier listeningClock) {
+    this.askVoters = askVoters;
+    this.expectsNews = expectsNews;
+    this.listeningClock = listeningClock;
+  }
+
+  public synchronized void learn(CatalogState state) {
+    leases.learn(state);
+    notifyAll();
+  }
+
+  /** The times are System.nanoTime's. */
+  public synchronized void hear(String voter, Forecast forecast, Moment spoken) {
+    leases.hear(
+        voter,
+        forecast,
+        new Moment(spoken.earliestNanos() - origin, spoken.latestNanos() - origin));
+    notifyAll();
+  }
+
+  /** Files of older states may be gone. Only a node that was taken for down has such a state. */
+  public synchronized void requireIndex(long index) {
+    oldestWithFiles = Math.max(oldestWithFiles, index);
+  }
+
+  /** A pin on this epoch or a later one. Throws NO_QUORUM, at once if the last try did too. */
+  public synchronized StateHold pin(long epoch, long patienceNanos) {
+    long began = now();
+    long waited = 0;
+    while (true) {
+      long now = now();
+      Optional<CatalogState> state =
+          leases
+              .readable(began, now)
+              .filter(s -> s.epoch() >= epoch && s.index() >= oldestWithFiles);
+      if (state.isPresent()) {
+        return hold(state.get());
+      }
+      boolean tooLong =
+          waited > patienceNanos
+              && (waited > PATIENCE_WHILE_EXPECTING * patienceNanos || !expectsNews.getAsBoolean());
+      if (tooLong) {
+        gaveUpAt = now;
+      }
+      if (tooLong || (gaveUpAt >= 0 && !leases.reachPast(gaveUpAt))) {
+        throw new SeqshardException(
+            ErrorCode.NO_QUORUM,
+            "This node cannot reach a majority of the catalog's voters, so it cannot tell which"
+                + " version is the newest. Try another node, or start the voters that are down.");
+      }
+      long next = leases.nextStart(now);
+      if (next == Long.MAX_VALUE || !leases.reachPast(began)) {
+        askVoters.run();
+      }
+      long listened = listeningClock.getAsLong();
+      pause(Math.min(RETRY_NANOS, next - now));
+      waited += next == Long.MAX_VALUE ? listeningClock.getAsLong() - listened : 0;
+    }
+  }
+
+  /** Whether a pin could be had now. Unlike a pin, this never troubles the voters. */
+  public synchronized boolean isReady() {
+    long now = now();
+    return leases.readable(now, now).isPresent();
+  }
+
+  private void pause(long nanos) {
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new SeqshardException(ErrorCode.CANCELLED, "The request was interrupted.", e);
+    }
+  }
+
+  private StateHold hold(CatalogState state) {
+    pinned.add(state.index());
+    var open = new AtomicBoolean(true);
+    return new StateHold(
+        state,
+        () -> {
+          if (open.getAndSet(false)) {
+            release(state.index());
+          }
+        });
+  }
+
+  private synchronized void release(long index) {
+    pinned.remove(index);
+  }
+
+  /** The oldest index that is pinned here or could still be; 0 before the first state. */
+  public synchronized long oldestIndex() {
+    List<CatalogState> states = leases.states();
+    long pinnable = states.isEmpty() ? 0 : states.getFirst().index();
+    return pinned.isEmpty() ? pinnable : Math.min(pinnable, pinned.elementSet().first());
+  }
+
+  /** The voters of every state that may still be read. */
+  public synchronized List<String> voters() {
+    return leases.states().stream().flatMap(state -> state.voters().stream()).distinct().toList();
+  }
+
+  private long now() {
+    return System.nanoTime() - origin;
+  }
+}

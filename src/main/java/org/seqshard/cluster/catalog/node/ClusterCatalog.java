@@ -1,0 +1,262 @@
+package org.seqshard.cluster.catalog.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.BindableService;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ids;
+import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.raft.Seat;
+import org.seqshard.cluster.catalog.voters.Regrouping;
+import org.seqshard.cluster.catalog.voters.Roster;
+import org.seqshard.cluster.catalog.voters.Voter;
+import org.seqshard.cluster.catalog.voters.VoterService;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.StallClock;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog of a real node. Serve its {@link #services}, then call {@link #join}. */
+public final class ClusterCatalog implements Catalog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterCatalog.class);
+
+  /** Longer than a restart, so that one does not move the vote. */
+  private static final Duration VOTER_LOST_AFTER = Duration.ofSeconds(20);
+
+  private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration REPORT_EVERY = Duration.ofSeconds(15);
+  private static final Duration SEED_WAIT = Duration.ofMillis(200);
+  private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
+
+  private final ScheduledExecutorService timer =
+      new ScheduledThreadPoolExecutor(1, threads("catalog-watch"), new DiscardPolicy());
+  private final ScheduledThreadPoolExecutor chores =
+      new ScheduledThreadPoolExecutor(2, threads("catalog-chores"), new DiscardPolicy());
+  private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
+  private final ExecutorService voting = Executors.newCachedThreadPool(threads("catalog-voter"));
+  private final History history = new History();
+  private final NodeRecord record;
+  private final NodeFolder folder;
+  private final Follower follower;
+  private final Discovery discovery;
+  private final Watch watch;
+  private final Submitter submitter;
+  private final Joiner joiner;
+  private final Voter voter;
+  private final Regrouping regrouping;
+  private final VoterDuties keeper;
+  private final PeerService peerService;
+  private volatile boolean joined;
+
+  /** The predicate says whether the node's disk has the file of this name. */
+  public ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile) {
+    this(config, peers, hasFile, VOTER_LOST_AFTER);
+  }
+
+  ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile, Duration lostAfter) {
+    String name = config.name();
+    folder = new NodeFolder(config.folder());
+    folder.load().ifPresent(history::learn);
+    record =
+        NodeRecord.newBuilder()
+            .setName(name)
+            .setFolder(folder.identity())
+            .setBoot(Ids.draw())
+            .setHttpUrl(config.httpUrl())
+            .setZone(config.zone())
+            .build();
+    LongSupplier listeningClock = () -> System.nanoTime() - StallClock.nanos();
+    follower = new Follower(name, history, peers, applier, listeningClock);
+    discovery = new Discovery(config, history, follower);
+    watch = new Watch(self(), history, follower, peers, timer, listeningClock);
+    submitter = new Submitter(history, follower, watch, peers, timer::isShutdown);
+    joiner = new Joiner(record, history, submitter, hasFile);
+    voter = new Voter(name, folder.seats(), peers, history);
+    regrouping = new Regrouping(name, voter, peers);
+    var roster = new Roster(this, peers, lostAfter);
+    keeper = new VoterDuties(name, history, voter, roster, regrouping);
+    keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
+    var joins = new JoinBatches(submitter::send, voting);
+    peerService =
+        new PeerService(history, follower, watch, submitter, joins, voter, roster, applier);
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+
+  public List<BindableService> services() {
+    return List.of(peerService, new VoterService(voter, voting));
+  }
+
+  /**
+   * Returns once this run has joined, a pin can be had, and the cluster has its voters, so that it
+   * can bear a fault. Waits for as long as the catalog has no majority.
+   */
+  public void join() {
+    if (history.known().isEmpty() && voter.logged().isEmpty()) {
+      discovery.newCluster(record).ifPresent(regrouping::found);
+    }
+    chores.execute(() -> keeper.run(chores));
+    await("to hear of its cluster", this::hasState);
+    timer.execute(watch::beat);
+    long interval = CHORE_INTERVAL.toMillis();
+    var _ = chores.scheduleWithFixedDelay(this::stayInTouch, 0, interval, MILLISECONDS);
+    await("to join", () -> joiner.isIn(joiner.join()));
+    keeper.goOnWithoutLostVoters(false);
+    peerService.startForecasts();
+    history.onChange(watch.pins()::learn);
+    joined = true;
+    watch.keepLeases();
+    long index = history.index();
+    var settling = new Backoff();
+    await(
+        "for the voters",
+        () -> watch.pins().isReady() && (canBearAFault(index) || settling.isPast(SETTLE_PATIENCE)));
+  }
+
+  private boolean hasState() {
+    if (history.known().isEmpty()) {
+      discovery.askAround();
+    }
+    return history.reach(1).completeOnTimeout(false, SEED_WAIT.toMillis(), MILLISECONDS).join();
+  }
+
+  private boolean canBearAFault(long joinedIndex) {
+    boolean votes = voter.seat().filter(Seat::isAdmitted).isPresent();
+    return watch.hearing().settledIndex() >= joinedIndex
+        && (votes || !current().voters().contains(record.getName()));
+  }
+
+  private void await(String what, BooleanSupplier step) {
+    var backoff = new Backoff();
+    Duration nextReport = REPORT_EVERY;
+    while (!timer.isShutdown()) {
+      String trouble;
+      try {
+        if (step.getAsBoolean()) {
+          return;
+        }
+        trouble = follower.lastFailure();
+      } catch (SeqshardException e) {
+        trouble = e.getMessage();
+      }
+      if (backoff.isPast(nextReport)) {
+        nextReport = backoff.waited().plus(REPORT_EVERY);
+        LOG.warn("{} is still waiting {}. {}", record.getName(), what, trouble);
+      }
+      backoff.pause();
+    }
+    throw new SeqshardException(ErrorCode.CANCELLED, "The node stopped before it had joined.");
+  }
+
+  private void stayInTouch() {
+    try {
+      CatalogState state = current();
+      // Made here while the version is not yet shown, so that no query waits for it.
+      var _ = state.dataset();
+      folder.keep(state);
+      if (watch.hearing().takeLost()) {
+        discovery.askAround();
+      }
+      // A record of another boot is left alone: two processes must not take turns at one name.
+      if (joined && !joiner.isIn(state) && !state.nodes().containsKey(record.getName())) {
+        joiner.join();
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("{} could not join again: {}", record.getName(), e.toString());
+    }
+  }
+
+  @Override
+  public Holder self() {
+    return Holder.newBuilder().setNode(record.getName()).setBoot(record.getBoot()).build();
+  }
+
+  @Override
+  public CatalogState current() {
+    return history.current();
+  }
+
+  @Override
+  public StateHold pin() {
+    if (!joined || timer.isShutdown()) {
+      throw new SeqshardException(
+          ErrorCode.NO_QUORUM,
+          "This node is starting or stopping, or waits for the catalog's voters. Try another node.");
+    }
+    return watch.pin(0);
+  }
+
+  @Override
+  public CatalogState awaitIndex(long index) {
+    submitter.awaitIndex(index, () -> watch.hurryTo(index));
+    return current();
+  }
+
+  @Override
+  public Outcome submit(Command.Builder command) {
+    return joined
+        ? submitter.submit(command)
+        : new Outcome.Refused(ErrorCode.NO_QUORUM, "This node has not joined yet.");
+  }
+
+  @Override
+  public Duration downFor(String node) {
+    return watch.hearing().liveness().downFor(node, current());
+  }
+
+  @Override
+  public long oldestIndexInUse() {
+    return Math.min(watch.hearing().liveness().oldestIndexInUse(), watch.pins().oldestIndex());
+  }
+
+  @Override
+  public boolean isLeader() {
+    return voter.leads();
+  }
+
+  @Override
+  public boolean isRelay() {
+    CatalogState state = current();
+    return state.head().getLarge()
+        && !state.voters().contains(record.getName())
+        && watch.relays(state).isEmpty();
+  }
+
+  @Override
+  public void onChange(Consumer<CatalogState> listener) {
+    history.onChange(listener);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    chores.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    chores.shutdown();
+    voter.close();
+    voting.shutdown();
+    applier.shutdown();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(chores, CHORE_INTERVAL);
+  }
+}

@@ -1,0 +1,137 @@
+package org.seqshard.cluster.catalog.node;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.net.Calls;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RpcErrors;
+import org.seqshard.wire.CatalogPeerGrpc;
+import org.seqshard.wire.ChangesReply;
+import org.seqshard.wire.ChangesRequest;
+
+/**
+ * Fetches changes from the first node that tells of them, and from a later one if that is slow. So
+ * they spread as leases do, from voters to relays to the rest. A node holds up the others only
+ * while its fetch is under way, and gains nothing by being asked again. Never blocks.
+ */
+final class Follower {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final String name;
+  private final History history;
+  private final Peers peers;
+  private final Executor applier;
+  private final LongSupplier listeningClock;
+  private final Map<String, Fetch> lastFetches = new ConcurrentHashMap<>();
+  private volatile String lastFailure = "";
+  private volatile @Nullable String lastSource;
+  private volatile boolean heardOfState;
+  private long behindAtIndex = -1;
+  private long behindSinceNanos;
+
+  private record Fetch(long after, long beganNanos, CompletableFuture<?> ended) {}
+
+  Follower(
+      String name, History history, Peers peers, Executor applier, LongSupplier listeningClock) {
+    this.name = name;
+    this.history = history;
+    this.peers = peers;
+    this.applier = applier;
+    this.listeningClock = listeningClock;
+  }
+
+  /** The node, which has just been heard from, has this index. */
+  synchronized void heard(String node, long index) {
+    long own = history.index();
+    if (index <= own) {
+      return;
+    }
+    heardOfState = true;
+    long now = listeningClock.getAsLong();
+    if (own != behindAtIndex) {
+      behindAtIndex = own;
+      behindSinceNanos = now;
+    }
+    Fetch last = lastFetches.get(node);
+    boolean justTried =
+        last != null && last.after() == own && now - last.beganNanos() < allowanceNanos(1);
+    if (!justTried && now - behindSinceNanos >= allowanceNanos(underWay(own))) {
+      var _ = fetch(node, index);
+    }
+  }
+
+  /** Whether this index is still lacking after the time that two nodes get to deliver it. */
+  synchronized boolean isStuckBelow(long index) {
+    return history.index() == behindAtIndex
+        && behindAtIndex < index
+        && listeningClock.getAsLong() - behindSinceNanos >= allowanceNanos(2);
+  }
+
+  boolean isFetching() {
+    return underWay(history.index()) > 0;
+  }
+
+  /** Doubles with each fetch, since the cause may be a large change or a slow link. */
+  private long allowanceNanos(long fetches) {
+    long hedge = history.known().map(state -> Pace.of(state).hedgeNanos()).orElse(0L);
+    return (hedge << fetches) - hedge;
+  }
+
+  private long underWay(long after) {
+    return lastFetches.values().stream()
+        .filter(fetch -> fetch.after() == after && !fetch.ended().isDone())
+        .count();
+  }
+
+  boolean hasHeardOfState() {
+    return heardOfState;
+  }
+
+  /** Empty if the node is being asked already. The future never fails. */
+  synchronized Optional<CompletableFuture<?>> fetch(String node, long wanted) {
+    Fetch last = lastFetches.get(node);
+    if (node.equals(name) || (last != null && !last.ended().isDone())) {
+      return Optional.empty();
+    }
+    long after = history.index();
+    var request =
+        ChangesRequest.newBuilder().setCluster(history.cluster()).setAfter(after).setWanted(wanted);
+    var stub = CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(TIMEOUT);
+    var ended =
+        Calls.<ChangesReply>ask(node, reply -> stub.changes(request.build(), reply))
+            .thenAcceptAsync(changes -> learn(node, after, changes), applier)
+            .exceptionally(failure -> failed(node, failure));
+    lastFetches.put(node, new Fetch(after, listeningClock.getAsLong(), ended));
+    return Optional.of(ended);
+  }
+
+  private void learn(String node, long after, ChangesReply changes) {
+    if (changes.getElsewhere().isEmpty()) {
+      history.learn(after, changes);
+      lastSource = node;
+    } else {
+      heardOfState = true;
+      var _ = fetch(changes.getElsewhere(), 0);
+    }
+  }
+
+  private @Nullable Void failed(String node, Throwable failure) {
+    lastFailure = RpcErrors.fromStatus(node, failure).getMessage();
+    return null;
+  }
+
+  String lastFailure() {
+    return lastFailure;
+  }
+
+  /** The node that last answered a fetch. */
+  Optional<String> lastSource() {
+    return Optional.ofNullable(lastSource);
+  }
+}

@@ -1,0 +1,27 @@
+package org.seqshard.cluster.catalog.node;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.seqshard.wire.Settings;
+
+/**
+ * What a node is told at its start.
+ *
+ * @param folder for the catalog's files alone
+ * @param name the host:port on which other nodes call this one
+ * @param seeds any nodes of the cluster, for when the folder does not know it
+ * @param founding used only if neither the folder nor any other node knows a cluster
+ * @param recoverWithoutLostVoters the operator's word that voters which do not answer are gone
+ */
+public record NodeConfig(
+    Path folder,
+    String name,
+    String httpUrl,
+    String zone,
+    List<String> seeds,
+    Optional<Founding> founding,
+    boolean recoverWithoutLostVoters) {
+  /** The token becomes that of the user "admin". */
+  public record Founding(Settings settings, String adminToken) {}
+}

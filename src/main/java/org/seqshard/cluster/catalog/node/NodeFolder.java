@@ -1,0 +1,98 @@
+package org.seqshard.cluster.catalog.node;
+
+import com.google.protobuf.Int64Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Optional;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ids;
+import org.seqshard.cluster.catalog.raft.CheckedFile;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.CatalogImage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog's files on one node, in a folder that only its owner can enter. Not thread-safe.
+ *
+ * <pre>
+ * identity  a random number, as an Int64Value in a CheckedFile
+ * state     the last state known, as a CatalogImage in a CheckedFile; it may lag
+ * seats/    a voter's Raft logs
+ * </pre>
+ */
+final class NodeFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFolder.class);
+  private static final Duration LAYOUT_LAG = Duration.ofSeconds(10);
+
+  private final Path folder;
+  private final long identity;
+  private long savedIndex;
+  private long savedEpoch;
+  private long savedNanos = System.nanoTime();
+
+  NodeFolder(Path folder) {
+    this.folder = folder;
+    try {
+      Files.createDirectories(folder);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      this.identity = readOrDraw(folder.resolve("identity"));
+    } catch (IOException e) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE, "Cannot use %s (%s). Make it writable.".formatted(folder, e), e);
+    }
+  }
+
+  /** The identity only tells that a folder has moved to another address, so a new one is safe. */
+  private static long readOrDraw(Path file) throws IOException {
+    if (Files.exists(file)) {
+      try {
+        return CheckedFile.read(file, Int64Value.parser()).getValue();
+      } catch (IOException e) {
+        LOG.warn("Drawing a new identity: {}", e.getMessage());
+      }
+    }
+    long drawn = Ids.draw();
+    CheckedFile.write(file, Int64Value.of(drawn));
+    return drawn;
+  }
+
+  long identity() {
+    return identity;
+  }
+
+  Path seats() {
+    return folder.resolve("seats");
+  }
+
+  Optional<CatalogState> load() {
+    Path file = folder.resolve("state");
+    try {
+      if (Files.exists(file)) {
+        return Optional.of(CatalogState.of(CheckedFile.read(file, CatalogImage.parser())));
+      }
+    } catch (IOException e) {
+      LOG.warn("Ignoring the last known catalog: {}", e.getMessage());
+    }
+    return Optional.empty();
+  }
+
+  /** Saves a new epoch at once, and other changes now and then. A full disk stops no query. */
+  void keep(CatalogState state) {
+    boolean overdue = System.nanoTime() - savedNanos > LAYOUT_LAG.toNanos();
+    if (state.epoch() > savedEpoch || (overdue && state.index() > savedIndex)) {
+      savedEpoch = state.epoch();
+      savedNanos = System.nanoTime();
+      try {
+        CheckedFile.write(folder.resolve("state"), state.toImage());
+        savedIndex = state.index();
+      } catch (IOException e) {
+        LOG.warn("Cannot save the catalog in {}: {}", folder, e.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.seqshard.cluster.catalog.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.lease.StateHolds;
+import org.seqshard.cluster.catalog.node.Reports.Report;
+import org.seqshard.wire.GlanceReply;
+
+/** What this node makes of the voters' replies, however they reach it. Thread-safe. */
+final class VoterReplies {
+  private final History history;
+  private final StateHolds pins;
+  private final Liveness liveness;
+  private final Reports reports = new Reports();
+  private final LongSupplier listeningClock;
+  private volatile long heardNanos;
+  private volatile @Nullable String leader;
+  private volatile long settledIndex;
+
+  VoterReplies(
+      History history, StateHolds pins, Consumer<String> onReturn, LongSupplier listeningClock) {
+    this.history = history;
+    this.pins = pins;
+    this.listeningClock = listeningClock;
+    this.heardNanos = listeningClock.getAsLong();
+    this.liveness = new Liveness(System::nanoTime, onReturn);
+  }
+
+  void hear(List<Report> heard) {
+    for (Report report : heard) {
+      GlanceReply reply = report.reply();
+      if (reports.add(report) && reply.getLeads()) {
+        leader = report.voter();
+        settledIndex = reply.getSettledIndex();
+      }
+      if (reply.hasForecast()) {
+        pins.requireIndex(reply.getOldestIndexInUse());
+        pins.hear(report.voter(), reply.getForecast(), report.spoken());
+      }
+    }
+    liveness.review(reports, history.current());
+  }
+
+  /** A relay that has lost the voters looks for them itself. */
+  void notLost() {
+    heardNanos = listeningClock.getAsLong();
+  }
+
+  Reports reports() {
+    return reports;
+  }
+
+  Liveness liveness() {
+    return liveness;
+  }
+
+  boolean isUp(String node, CatalogState state) {
+    return liveness.downFor(node, state).isZero();
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(leader);
+  }
+
+  long settledIndex() {
+    return settledIndex;
+  }
+
+  /**
+   * True now and then while no voter or relay answers, as when all that this node knows of have
+   * left. One thread at a time.
+   */
+  boolean takeLost() {
+    boolean lost =
+        listeningClock.getAsLong() - heardNanos > Pace.of(history.current()).downAfterNanos();
+    if (lost) {
+      notLost();
+    }
+    return lost;
+  }
+}

@@ -1,0 +1,222 @@
+package org.seqshard.cluster.catalog.node;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.lease.StateHolds;
+import org.seqshard.cluster.catalog.node.Reports.Report;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.wire.Absentees;
+import org.seqshard.wire.GlanceReply;
+import org.seqshard.wire.GlanceRequest;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.RelayReply;
+import org.seqshard.wire.Sighting;
+
+/** Glances at this node's relays, or at every voter. It never waits for any one of them. */
+final class Watch {
+  private final Holder self;
+  private final History history;
+  private final Follower follower;
+  private final VoterCalls lines;
+  private final ScheduledExecutorService timer;
+  private final StateHolds pins;
+  private final VoterReplies hearing;
+  private final Relays relays;
+  private final Sightings callers = new Sightings();
+  private final AtomicBoolean hurried = new AtomicBoolean();
+  private final AtomicLong wantedIndex = new AtomicLong();
+  private volatile long roundNanos = System.nanoTime();
+  private volatile boolean joined;
+
+  Watch(
+      Holder self,
+      History history,
+      Follower follower,
+      Peers peers,
+      ScheduledExecutorService timer,
+      LongSupplier listeningClock) {
+    this.self = self;
+    this.history = history;
+    this.follower = follower;
+    this.lines = new VoterCalls(peers, listeningClock);
+    this.timer = timer;
+    this.pins = new StateHolds(this::hurry, this::expectsNews, listeningClock);
+    this.hearing = new VoterReplies(history, pins, peers::reconnect, listeningClock);
+    this.relays =
+        new Relays(self.getNode(), listeningClock, lines::isOpening, new SplittableRandom());
+  }
+
+  StateHolds pins() {
+    return pins;
+  }
+
+  StateHold pin(long epoch) {
+    return pins.pin(epoch, Pace.of(history.current()).patienceNanos());
+  }
+
+  private boolean expectsNews() {
+    return lines.isAnyOpening() || follower.isFetching();
+  }
+
+  VoterReplies hearing() {
+    return hearing;
+  }
+
+  void keepLeases() {
+    joined = true;
+    hurry();
+  }
+
+  /** Schedules itself, for as long as the timer runs. */
+  void beat() {
+    var _ = timer.schedule(this::beat, Pace.of(history.current()).renewalNanos(), NANOSECONDS);
+    round();
+  }
+
+  /** Asks soon, once for all who are waiting. */
+  void hurry() {
+    if (history.known().isPresent() && hurried.compareAndSet(false, true)) {
+      var _ =
+          timer.schedule(
+              () -> {
+                hurried.set(false);
+                round();
+              },
+              roundNanos + Pace.of(history.current()).leastGapNanos() - System.nanoTime(),
+              NANOSECONDS);
+    }
+  }
+
+  void hurryTo(long index) {
+    if (index > history.index()) {
+      wantedIndex.accumulateAndGet(index, Math::max);
+      hurry();
+    }
+  }
+
+  /** Notes the caller, to vouch for it, and tells it what the voters last said. */
+  RelayReply relay(GlanceRequest request) {
+    long now = System.nanoTime();
+    callers.add(request.getSightingsList(), now);
+    hurryTo(request.getWanted());
+    var reply = RelayReply.newBuilder().setIndex(history.index());
+    history
+        .known()
+        .ifPresent(
+            state -> {
+              for (Report report : hearing.reports().recent(state, now)) {
+                reply.addHearsay(report.toHearsay(now, request.getAbsenteesDigestsList()));
+              }
+              long since = now - 2 * Pace.of(state).renewalNanos();
+              reply.setHasNews(!hearing.reports().ofMajority(state, since).isEmpty());
+            });
+    return reply.build();
+  }
+
+  /** Empty if this node is to call the voters itself. */
+  List<String> relays(CatalogState state) {
+    return relays.current(state, mayRelay(state));
+  }
+
+  /** After a restart of everything, relays that are about to join are still taken for down. */
+  private Predicate<String> mayRelay(CatalogState state) {
+    return node -> !joined || hearing.isUp(node, state);
+  }
+
+  private void round() {
+    roundNanos = System.nanoTime();
+    CatalogState state = history.current();
+    if (!joined && !state.nodes().containsKey(self.getNode())) {
+      return;
+    }
+    Map<Long, Absentees> known = hearing.reports().absentees(state, roundNanos);
+    GlanceRequest request = request(state, known.keySet());
+    List<String> through = relays.ask(state, mayRelay(state));
+    if (through.isEmpty()) {
+      Set<String> voters = new HashSet<>(state.voters());
+      voters.addAll(pins.voters());
+      lines.retain(voters);
+      shuffled(voters).forEach(voter -> glance(voter, request, known));
+    } else {
+      lines.retain(through);
+      shuffled(through).forEach(relay -> askRelay(relay, request, known));
+    }
+  }
+
+  /** Changes are fetched from whichever node answers first, so none may always be asked first. */
+  private static List<String> shuffled(Collection<String> nodes) {
+    List<String> order = new ArrayList<>(nodes);
+    Collections.shuffle(order);
+    return order;
+  }
+
+  private GlanceRequest request(CatalogState state, Set<Long> knownDigests) {
+    var own = Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(pins.oldestIndex());
+    return GlanceRequest.newBuilder()
+        .setCluster(state.head().getCluster())
+        .setCaller(self.getNode())
+        .setIndex(state.index())
+        .setEpoch(state.epoch())
+        .setWanted(wantedIndex.getAndSet(0))
+        .addSightings(own)
+        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), System.nanoTime()))
+        .addAllAbsenteesDigests(knownDigests)
+        .build();
+  }
+
+  private void glance(String voter, GlanceRequest request, Map<Long, Absentees> known) {
+    lines.<GlanceReply>call(
+        voter,
+        timeoutNanos(),
+        (stub, reply) -> stub.glance(request, reply),
+        (reply, spoken) -> {
+          if (reply.hasForecast()) {
+            hearing.notLost();
+          }
+          follower.heard(voter, reply.getIndex());
+          hearing.hear(List.of(new Report(voter, reply, spoken).restored(known)));
+        });
+  }
+
+  private void askRelay(String relay, GlanceRequest request, Map<Long, Absentees> known) {
+    lines.<RelayReply>call(
+        relay,
+        timeoutNanos(),
+        (stub, reply) -> stub.relay(request, reply),
+        (reply, spoken) -> {
+          hearing.notLost();
+          List<Report> heard =
+              reply.getHearsayList().stream()
+                  .map(hearsay -> Report.of(hearsay, spoken).restored(known))
+                  .toList();
+          // The relay may still be fetching what the voters told it of.
+          var indexes = heard.stream().mapToLong(report -> report.reply().getIndex());
+          long index = indexes.reduce(reply.getIndex(), Math::max);
+          follower.heard(relay, index);
+          // Forecasts are of no use without the states that they speak of.
+          if (reply.getHasNews() && !follower.isStuckBelow(index)) {
+            relays.hadNews(relay);
+          }
+          hearing.hear(heard);
+        });
+  }
+
+  private long timeoutNanos() {
+    return Pace.of(history.current()).downAfterNanos();
+  }
+}

@@ -1,0 +1,196 @@
+package org.seqshard.cluster.catalog.raft;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Disk;
+import org.seqshard.wire.LedgerImage;
+import org.seqshard.wire.Remains;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folders of this node's seats, past and present, each named GENERATION-RANDOM. Inside is
+ * Ratis's storage: log segments, and snapshots that are a LedgerImage in a {@link CheckedFile}. Not
+ * thread-safe.
+ */
+public final class SeatFolders {
+  /** Raft's own rule for the more complete log, within the newer group. */
+  public static final Comparator<Remains> MORE_COMPLETE =
+      Comparator.comparing(Remains::hasLedger)
+          .thenComparingLong(Remains::getGeneration)
+          .thenComparingLong(Remains::getTerm)
+          .thenComparingLong(Remains::getLogIndex);
+
+  private static final Logger LOG = LoggerFactory.getLogger(SeatFolders.class);
+
+  /** Seats that fail before they have caught up must not pile up. */
+  private static final int EARLIER_KEPT = 2;
+
+  private final Path root;
+  private @Nullable Path newest;
+  private boolean hasEarlier;
+
+  public SeatFolders(Path root) {
+    this.root = root;
+  }
+
+  Path create(long generation) throws IOException {
+    List<Path> earlier = folders();
+    if (earlier.size() > EARLIER_KEPT) {
+      Path best = Collections.max(earlier, Comparator.comparing(SeatFolders::read, MORE_COMPLETE));
+      earlier.stream().filter(folder -> !folder.equals(best)).forEach(SeatFolders::delete);
+    }
+    hasEarlier = true;
+    newest = Files.createTempDirectory(Files.createDirectories(root), generation + "-");
+    return newest;
+  }
+
+  /** Ratis syncs its files, but not the folders that lead to them. */
+  static void sync(Path folder) throws IOException {
+    try (var paths = Files.walk(folder, 2)) {
+      for (Path path : paths.filter(Files::isDirectory).toList()) {
+        Disk.sync(path);
+      }
+    }
+    Disk.sync(folder.resolve(".."));
+    Disk.sync(folder.resolve("../.."));
+  }
+
+  public long generation() {
+    return folders().stream().mapToLong(SeatFolders::generation).max().orElse(0);
+  }
+
+  private static long generation(Path folder) {
+    String name = folder.getFileName().toString();
+    return Long.parseLong(name.substring(0, name.indexOf('-')));
+  }
+
+  /** The best log, applied to its end. No seat may be running. */
+  public Remains best() {
+    return folders().stream()
+        .map(SeatFolders::read)
+        .max(MORE_COMPLETE)
+        .orElse(Remains.getDefaultInstance());
+  }
+
+  /** Call only once the newest seat has caught up with its group. */
+  public void deleteEarlier() {
+    if (hasEarlier) {
+      folders().stream().filter(folder -> !folder.equals(newest)).forEach(SeatFolders::delete);
+      hasEarlier = false;
+    }
+  }
+
+  public void deleteAll() {
+    folders().forEach(SeatFolders::delete);
+    newest = null;
+  }
+
+  private static void delete(Path folder) {
+    try {
+      Disk.delete(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<Path> folders() {
+    if (!Files.isDirectory(root)) {
+      return List.of();
+    }
+    try (var paths = Files.list(root)) {
+      return paths.filter(path -> path.getFileName().toString().matches("\\d+-\\d+")).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Damage makes a log shorter or absent, as a rollback would. */
+  private static Remains read(Path folder) {
+    try {
+      Optional<Path> snapshot =
+          snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
+      if (snapshot.isPresent()) {
+        var replay = new Replay(snapshot.get());
+        for (LogSegmentPath segment : segments(folder)) {
+          LogSegment.readSegmentFile(
+              segment.getPath().toFile(),
+              segment.getStartEnd(),
+              RatisSettings.ENTRY_LIMIT,
+              CorruptionPolicy.WARN_AND_RETURN,
+              null,
+              replay::accept);
+        }
+        return replay.remains().setGeneration(generation(folder)).build();
+      }
+    } catch (IOException e) {
+      LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
+    }
+    return Remains.getDefaultInstance();
+  }
+
+  private static final class Replay {
+    private final Ledger ledger;
+    private TermIndex last;
+
+    Replay(Path snapshot) throws IOException {
+      ledger = new Ledger(CheckedFile.read(snapshot, LedgerImage.parser()));
+      last = end(snapshot);
+    }
+
+    /** Entries of an older term can be left over from before a snapshot was installed. */
+    void accept(LogEntryProto entry) {
+      if (entry.getIndex() == last.getIndex() + 1 && entry.getTerm() >= last.getTerm()) {
+        last = TermIndex.valueOf(entry);
+        if (entry.hasStateMachineLogEntry()) {
+          ledger.apply(LedgerMachine.command(entry));
+        }
+      }
+    }
+
+    Remains.Builder remains() {
+      return Remains.newBuilder()
+          .setTerm(last.getTerm())
+          .setLogIndex(last.getIndex())
+          .setLedger(ledger.toImage());
+    }
+  }
+
+  private static TermIndex end(Path snapshot) {
+    return SimpleStateMachineStorage.getTermIndexFromSnapshotFile(snapshot.toFile());
+  }
+
+  private static List<Path> snapshots(Path folder) throws IOException {
+    var isSnapshot = SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate();
+    return files(folder).stream().filter(p -> isSnapshot.test(p.getFileName().toString())).toList();
+  }
+
+  private static List<LogSegmentPath> segments(Path folder) throws IOException {
+    return files(folder).stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
+  }
+
+  /** Deeper down are only the parts of a snapshot that was still arriving. */
+  private static List<Path> files(Path folder) throws IOException {
+    try (var paths = Files.walk(folder, 3)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+}

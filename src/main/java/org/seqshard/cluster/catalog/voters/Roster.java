@@ -1,0 +1,231 @@
+package org.seqshard.cluster.catalog.voters;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ids;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.raft.Seat;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.SeatRecord;
+import org.seqshard.wire.SetVoters;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's care for the voters, one step at a time: first Raft's members are brought in line
+ * with the state's voters, and only then may the voters change by one. Runs on one thread.
+ */
+public final class Roster {
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+  private static final Duration INVITE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A recruit must first start Ratis, perhaps in a JVM that is itself just starting. */
+  private static final Duration RECRUIT_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration REST = Duration.ofSeconds(2);
+  private static final int CHANGE_SECONDS = 30;
+  private static final int RECRUITING_ROUNDS = 3;
+
+  /**
+   * A lost voter with no node to replace it keeps its place this many times longer. It then counts
+   * the moment it returns; dropping it only spares the next cold start from waiting for it.
+   */
+  private static final int PATIENCE_WITHOUT_SPARE = 30;
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Duration lostAfter;
+  private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private volatile long settledIndex;
+  private long settledNanos;
+
+  public Roster(Catalog catalog, Peers peers, Duration lostAfter) {
+    this.catalog = catalog;
+    this.peers = peers;
+    this.lostAfter = lostAfter;
+  }
+
+  /** Two nodes get two voters: with one, a single lost disk would lose acknowledged versions. */
+  static int votersWanted(int nodes) {
+    return nodes >= 5 ? 5 : Math.clamp(nodes, 1, 3);
+  }
+
+  /** The newest index at which there was nothing left to do. */
+  public long settledIndex() {
+    return settledIndex;
+  }
+
+  public void forget() {
+    silentSinceNanos.clear();
+  }
+
+  public void step(Seat leader) {
+    CatalogState state = catalog.current();
+    boolean calm = state.index() == settledIndex && silentSinceNanos.isEmpty();
+    if (calm && System.nanoTime() - settledNanos < REST.toNanos()) {
+      return;
+    }
+    Map<String, SeatRecord> answers = invite(leader, state, state.voters(), INVITE_TIMEOUT);
+    silentSinceNanos.keySet().retainAll(state.voters());
+    state.voters().forEach(voter -> silentSinceNanos.putIfAbsent(voter, System.nanoTime()));
+    Set<SeatRecord> members = Set.copyOf(leader.members());
+    // A node whose seats keep failing answers with a new one each time, and is as good as silent.
+    silentSinceNanos.keySet().removeAll(Maps.filterValues(answers, members::contains).keySet());
+
+    List<SeatRecord> wanted = nextMembers(members, state.voters(), answers);
+    boolean inLine =
+        leader.isAdmitted() && members.stream().allMatch(m -> state.voters().contains(m.getNode()));
+    Optional<String> lost = inLine ? lostVoter(leader, state) : Optional.empty();
+    if (lost.isPresent()) {
+      setVoters(leader, state, without(state.voters(), lost.get()));
+    } else if (!members.equals(Set.copyOf(wanted))) {
+      await(leader.changeMembers(wanted));
+      wanted.stream()
+          .filter(seat -> !members.contains(seat))
+          .forEach(seat -> LOG.info("{} has caught up and votes.", seat.getNode()));
+    } else if (inLine) {
+      Optional<Set<String>> next =
+          silentSinceNanos.isEmpty() ? nextVoters(leader, state) : Optional.empty();
+      next.ifPresentOrElse(voters -> setVoters(leader, state, voters), () -> settle(state));
+    }
+  }
+
+  private void settle(CatalogState state) {
+    settledIndex = state.index();
+    settledNanos = System.nanoTime();
+  }
+
+  /**
+   * Takes in one new seat at most, since Ratis refuses a change in which half are new. The latest
+   * to need it goes first, so that a node which can never catch up does not keep others out.
+   */
+  private List<SeatRecord> nextMembers(
+      Set<SeatRecord> members, List<String> voters, Map<String, SeatRecord> answers) {
+    Map<String, SeatRecord> next = new HashMap<>(Maps.uniqueIndex(members, SeatRecord::getNode));
+    if (!next.keySet().retainAll(voters)) {
+      answers.values().stream()
+          .filter(seat -> !members.contains(seat))
+          .min(Comparator.comparing(seat -> silence(seat.getNode())))
+          .ifPresent(seat -> next.put(seat.getNode(), seat));
+    }
+    return List.copyOf(next.values());
+  }
+
+  private Optional<String> lostVoter(Seat leader, CatalogState state) {
+    return silentSinceNanos.keySet().stream()
+        .filter(voter -> silence(voter).compareTo(lostAfter) > 0)
+        .filter(
+            voter ->
+                !fit(state).containsKey(voter)
+                    || silence(voter).dividedBy(lostAfter) >= PATIENCE_WITHOUT_SPARE
+                    || recruit(leader, state, fit(state).values()).isPresent())
+        .findFirst();
+  }
+
+  /** The nodes that may vote. Whether a voter is lost is judged by its answers to invitations. */
+  private Map<String, NodeRecord> fit(CatalogState state) {
+    return Maps.filterValues(
+        state.nodes(),
+        node ->
+            !node.getDraining()
+                && (state.voters().contains(node.getName())
+                    || catalog.downFor(node.getName()).compareTo(lostAfter) < 0));
+  }
+
+  /** One voter more or fewer, towards as many as the cluster's size calls for. */
+  private Optional<Set<String>> nextVoters(Seat leader, CatalogState state) {
+    List<String> voters = state.voters();
+    Map<String, NodeRecord> fit = fit(state);
+    List<String> staying = voters.stream().filter(fit::containsKey).toList();
+    int wanted = votersWanted(fit.size());
+    Optional<String> recruit =
+        staying.size() < wanted ? recruit(leader, state, fit.values()) : Optional.empty();
+    if (recruit.isPresent()) {
+      Set<String> more = new TreeSet<>(voters);
+      more.add(recruit.get());
+      return Optional.of(more);
+    }
+    if (voters.size() <= wanted) {
+      return Optional.empty();
+    }
+    String self = leader.self().getNode();
+    return voters.stream()
+        .min(Comparator.<String, Boolean>comparing(staying::contains).thenComparing(self::equals))
+        .map(spare -> without(voters, spare));
+  }
+
+  private Duration silence(String voter) {
+    long now = System.nanoTime();
+    return Duration.ofNanos(now - silentSinceNanos.getOrDefault(voter, now));
+  }
+
+  /** A node that has shown that it can take a seat, from the zone with the fewest voters. */
+  private Optional<String> recruit(Seat leader, CatalogState state, Collection<NodeRecord> fit) {
+    Map<String, Integer> perZone = new HashMap<>();
+    List<NodeRecord> candidates = new ArrayList<>();
+    for (NodeRecord node : fit) {
+      if (state.voters().contains(node.getName())) {
+        perZone.merge(node.getZone(), 1, Integer::sum);
+      } else if (catalog.isUp(node.getName())) {
+        candidates.add(node);
+      }
+    }
+    // By seniority, so that the same nodes are invited again while others keep joining.
+    candidates.sort(
+        Comparator.<NodeRecord>comparingInt(node -> perZone.getOrDefault(node.getZone(), 0))
+            .thenComparingLong(NodeRecord::getSinceIndex));
+    // All that will be needed are invited at once, since starting Ratis takes each about a second.
+    int needed = Math.max(1, votersWanted(fit.size()) - state.voters().size());
+    return Lists.partition(Lists.transform(candidates, NodeRecord::getName), needed).stream()
+        .limit(RECRUITING_ROUNDS)
+        .flatMap(
+            round ->
+                round.stream().filter(invite(leader, state, round, RECRUIT_TIMEOUT)::containsKey))
+        .findFirst();
+  }
+
+  /** Waits until the last change is shown, or two majorities that do not meet could give leases. */
+  private void setVoters(Seat leader, CatalogState state, Set<String> voters) {
+    try (StateHold pin = catalog.pin()) {
+      if (pin.state().voters().equals(state.voters())) {
+        var change = SetVoters.newBuilder().setParentEpoch(state.epoch()).addAllVoters(voters);
+        var command = Command.newBuilder().setId(Ids.draw());
+        if (await(leader.submit(command.setSetVoters(change).build())).getRefusal().isEmpty()) {
+          LOG.info("The voters are now {}.", voters);
+        }
+      }
+    }
+  }
+
+  private Map<String, SeatRecord> invite(
+      Seat leader, CatalogState state, List<String> nodes, Duration timeout) {
+    var group = Regrouping.request(state, leader.generation());
+    return Poll.of(peers, nodes, timeout, (stub, reply) -> stub.invite(group, reply));
+  }
+
+  private static <T> T await(CompletableFuture<T> change) {
+    return change.orTimeout(CHANGE_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private static Set<String> without(List<String> voters, String leaving) {
+    Set<String> fewer = new TreeSet<>(voters);
+    fewer.remove(leaving);
+    return fewer;
+  }
+}

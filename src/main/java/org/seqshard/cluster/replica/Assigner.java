@@ -1,0 +1,127 @@
+package org.seqshard.cluster.replica;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.wire.AssignGroups;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+
+/**
+ * Works out which ranges form groups and which nodes should hold them, starting from what the
+ * catalog has. A lost node is left out but keeps its groups, so that it has little to fetch if it
+ * comes back. Not thread-safe.
+ */
+public final class Assigner {
+  private static final int DAMPING_SHARE_OF_A_RANGE = 16;
+
+  private final CatalogState state;
+  private final int copies;
+  private final int members;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<Integer, Team> teams = new LinkedHashMap<>();
+  private int nextGroup;
+
+  public Assigner(Placement placement) {
+    this.state = placement.state();
+    this.copies = placement.copies();
+    this.members = placement.members();
+    for (NodeRecord node : placement.hosts()) {
+      hosts.put(node.getName(), new Host(node, placement.isUp(node.getName())));
+    }
+    state.ranges().stream()
+        .collect(groupingBy(Range::getGroup, LinkedHashMap::new, toList()))
+        .forEach((group, ranges) -> teams.put(group, team(group, ranges)));
+    for (Team team : teams.values()) {
+      placement.wanted(team.ranges().getFirst()).stream().map(hosts::get).forEach(team::add);
+      nextGroup = Math.max(nextGroup, team.group + 1);
+    }
+  }
+
+  /** The command that brings the catalog to the plan, unless it is there already. */
+  public Optional<AssignGroups> changes() {
+    var assign = AssignGroups.newBuilder().setBasis(state.index());
+    for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
+      List<Team> ofKind = new ArrayList<>(teams.values());
+      ofKind.removeIf(team -> team.kind != kind);
+      halveLarge(kind, ofKind);
+      arrange(List.copyOf(hosts.values()), ofKind);
+      for (Team team : ofKind) {
+        team.ranges().stream()
+            .filter(range -> range.getGroup() != team.group)
+            .forEach(range -> assign.putRanges(range.getId(), team.group));
+      }
+    }
+    for (NodeRecord node : state.nodes().values()) {
+      Host host = hosts.get(node.getName());
+      List<Integer> groups = host == null ? List.of() : host.groups();
+      if ((host != null || node.getDraining())
+          && !Set.copyOf(groups).equals(Set.copyOf(node.getGroupsList()))) {
+        assign.putNodes(node.getName(), AssignGroups.Groups.newBuilder().addAllIds(groups).build());
+      }
+    }
+    boolean same = assign.getNodesCount() + assign.getRangesCount() == 0;
+    return same ? Optional.empty() : Optional.of(assign.build());
+  }
+
+  /**
+   * Gives the first ranges of a kind, in key order, their groups and nodes that are up as replicas.
+   * A call for the other kind takes them into account.
+   */
+  public List<Range> place(List<Range> ranges) {
+    if (ranges.isEmpty()) {
+      return ranges;
+    }
+    int groups = Groups.first(ranges.getFirst().getKind(), members, ranges.size());
+    List<Team> made = new ArrayList<>();
+    for (int i = 0; i < groups; i++) {
+      int from = (int) ((long) i * ranges.size() / groups);
+      int to = (int) ((i + 1L) * ranges.size() / groups);
+      made.add(team(nextGroup++, ranges.subList(from, to)));
+    }
+    arrange(hosts.values().stream().filter(host -> host.up).toList(), made);
+    List<Range> placed = new ArrayList<>();
+    for (Team team : made) {
+      List<String> nodes = team.hosts.stream().map(host -> host.name).toList();
+      for (Range range : team.ranges()) {
+        placed.add(range.toBuilder().setGroup(team.group).addAllReplicas(nodes).build());
+      }
+    }
+    return placed;
+  }
+
+  private void halveLarge(RangeKind kind, List<Team> ofKind) {
+    var largest = new PriorityQueue<>(Comparator.comparingLong(Team::bytes).reversed());
+    largest.addAll(ofKind);
+    while (!largest.isEmpty()) {
+      Team team = largest.remove();
+      if (team.ranges().size() > 1
+          && (team.bytes() > Groups.mostBytes(kind, state.settings())
+              || ofKind.size() < Groups.least(kind, members))) {
+        ofKind.add(team.halve(nextGroup++));
+        largest.addAll(List.of(team, ofKind.getLast()));
+      }
+    }
+  }
+
+  private void arrange(List<Host> available, List<Team> ofKind) {
+    if (!available.isEmpty() && !ofKind.isEmpty()) {
+      new Staffing(available, ofKind, copies).arrange();
+    }
+  }
+
+  private Team team(int group, List<Range> ranges) {
+    long dampingBytes = 1 + state.settings().getRangeBytes() / DAMPING_SHARE_OF_A_RANGE;
+    return new Team(group, ranges, copies, dampingBytes);
+  }
+}

@@ -1,0 +1,4 @@
+package org.seqshard.common.columns;
+
+/** The name and type of a result column. */
+public record Heading(String name, ColumnType type) {}

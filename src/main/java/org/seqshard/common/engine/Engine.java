@@ -1,0 +1,19 @@
+package org.seqshard.common.engine;
+
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.wire.Scan;
+
+/** Answers the scans of one query, all from one dataset version. */
+public interface Engine {
+  Dataset dataset();
+
+  /**
+   * The scan's rows, in no promised order. With measures, each group that has rows comes exactly
+   * once, and no rows give no group. Text columns are {@code Coded} and integers {@code Longs};
+   * SCORE and ATTRIBUTES are {@code Boxed}.
+   */
+  RowSource scan(Scan scan);
+
+  /** How the scan would run: the choice made, its estimates and the ranges it reads. */
+  String explain(Scan scan);
+}

@@ -1,0 +1,98 @@
+package org.seqshard.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over a text file that counts lines, which end with LF, CRLF or CR. A reader may take
+ * whole lines, or work in the buffer itself where a line can be a chromosome long.
+ */
+public final class Lines {
+  static final int LONGEST_LINE_BYTES = 16 << 20;
+
+  public final byte[] buffer = new byte[1 << 16];
+  public int position;
+  public int limit;
+
+  private final InputStream raw;
+  private @Nullable InputStream text;
+  private long endedLines;
+  private boolean holdsEndedLine;
+
+  public Lines(InputStream raw) {
+    this.raw = raw;
+  }
+
+  /** The line last taken or now being scanned, from 1. */
+  public long number() {
+    return holdsEndedLine ? endedLines : endedLines + 1;
+  }
+
+  /** Refills the buffer if it is used up. False at the end of the file. */
+  public boolean fill() throws IOException {
+    holdsEndedLine = false;
+    if (position == limit) {
+      if (text == null) {
+        text = PlainText.open(raw);
+      }
+      position = 0;
+      limit = text.readNBytes(buffer, 0, buffer.length);
+    }
+    return position < limit;
+  }
+
+  public static boolean isLineEnd(byte b) {
+    return b == '\n' || b == '\r';
+  }
+
+  /** Steps over the line end under the cursor. May refill the buffer, unless that is an LF. */
+  public void endLine() throws IOException {
+    if (buffer[position++] == '\r' && fill() && buffer[position] == '\n') {
+      position++;
+    }
+    endedLines++;
+  }
+
+  /** The rest of the line without its end; null at the end of the file. */
+  public @Nullable String next() throws IOException {
+    if (!fill()) {
+      return null;
+    }
+    var line = new ByteArrayOutputStream(128);
+    while (fill()) {
+      int from = position;
+      while (position < limit && !isLineEnd(buffer[position])) {
+        position++;
+      }
+      line.write(buffer, from, position - from);
+      if (line.size() > LONGEST_LINE_BYTES) {
+        throw new Refusal("the line is longer than the limit of 16 MiB.");
+      }
+      if (position < limit) {
+        endLine();
+        holdsEndedLine = true;
+        break;
+      }
+    }
+    return line.toString(UTF_8);
+  }
+
+  /** Reads to the end, where a gzip stream shows whether it is whole. */
+  public void drain() throws IOException {
+    if (text != null) {
+      text.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  public static String requireUtf8(String line) {
+    if (line.indexOf('\ufffd') >= 0 || line.indexOf(0) >= 0) {
+      throw new Refusal("the line is not UTF-8 text. Save the file as UTF-8.");
+    }
+    return line;
+  }
+}

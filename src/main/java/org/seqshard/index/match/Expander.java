@@ -1,0 +1,233 @@
+package org.seqshard.index.match;
+
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Cancellation;
+import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.range.BinRange;
+import org.seqshard.index.text.Block;
+import org.seqshard.index.text.Dictionary;
+import org.seqshard.index.text.FamilyText;
+import org.seqshard.index.text.Marks;
+import org.seqshard.index.text.Prefetch;
+import org.seqshard.index.text.TextIndex;
+
+/**
+ * Checks candidates against marks and dictionaries, and passes on the hits. It works in waves, each
+ * step for all candidates of a wave before the next, so that their cache misses overlap.
+ */
+final class Expander {
+  private static final int WAVE_CANDIDATES = 256;
+
+  /** A wave goes on to the end of a family, which would else be opened twice, but not past this. */
+  private static final int MAX_WAVE_CANDIDATES = 4096;
+
+  /** A family's candidates, from one index up to another, and what is open of it so far. */
+  private record Marked(int key, int from, int to, Marks[] marks) {}
+
+  private record Located(Marked candidates, FamilyText text) {}
+
+  private record Opened(Marked candidates, FamilyText text, Dictionary dictionary) {}
+
+  private final List<Pattern> patterns;
+  private final @Nullable Matcher[] matchers;
+  private final Verdicts verdicts;
+  private final long[] samples;
+  private final HitOutput output;
+  private final Cancellation cancellation;
+  private final Prefetch prefetch = new Prefetch();
+  private final CarrierLookups lookups;
+
+  /** The wave's candidates that the marks allow. */
+  private final LongArrayList kept = new LongArrayList();
+
+  private final List<DictionaryHit> shortHits = new ArrayList<>();
+  private final List<DictionaryHit> longProbeHits = new ArrayList<>();
+  private @Nullable TextIndex text;
+
+  Expander(List<Pattern> patterns, Verdicts verdicts, HitOutput output, Cancellation cancellation) {
+    this.patterns = patterns;
+    this.matchers = new Matcher[patterns.size()];
+    this.verdicts = verdicts;
+    this.samples = verdicts.samples();
+    this.output = output;
+    this.cancellation = cancellation;
+    this.lookups = new CarrierLookups(output, prefetch);
+  }
+
+  void enter(BinRange range, TextIndex text) {
+    this.text = text;
+    verdicts.enter(range);
+    output.enter(range);
+  }
+
+  /** Takes ascending candidates of the range. */
+  void expand(long[] candidates, int from, int to) {
+    for (int wave = from, end; wave < to; wave = end) {
+      cancellation.check();
+      end = waveEnd(candidates, wave, to);
+      List<Marked> marked = mark(candidates, wave, end);
+      prefetch.run();
+      fetchTouched(candidates, marked);
+      prefetch.run();
+      List<Located> located = locate(candidates, marked);
+      prefetch.run();
+      List<Opened> opened = open(located);
+      prefetch.run();
+      for (Opened family : opened) {
+        expandFamily(family);
+      }
+    }
+    lookups.flush();
+  }
+
+  private static int waveEnd(long[] candidates, int from, int to) {
+    int end = Math.min(to, from + WAVE_CANDIDATES);
+    int limit = Math.min(to, from + MAX_WAVE_CANDIDATES);
+    while (end < limit && Candidate.key(candidates[end]) == Candidate.key(candidates[end - 1])) {
+      end++;
+    }
+    return end;
+  }
+
+  private List<Marked> mark(long[] candidates, int from, int to) {
+    List<Marked> families = new ArrayList<>();
+    for (int i = from; i < to; ) {
+      int first = i;
+      int key = Candidate.key(candidates[i]);
+      while (i < to && Candidate.key(candidates[i]) == key) {
+        i++;
+      }
+      Marks[] marks = verdicts.marks(key);
+      for (Marks ofTrack : marks) {
+        ofTrack.fetchHeaders(prefetch);
+      }
+      families.add(new Marked(key, first, i, marks));
+    }
+    return families;
+  }
+
+  private void fetchTouched(long[] candidates, List<Marked> families) {
+    for (Marked family : families) {
+      for (Marks ofTrack : family.marks()) {
+        int end = ofTrack.touchedEnd();
+        for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
+          ofTrack.fetchTouched(Candidate.offset(candidates[i]), prefetch);
+        }
+      }
+    }
+  }
+
+  private List<Located> locate(long[] candidates, List<Marked> families) {
+    List<Located> located = new ArrayList<>();
+    kept.elementsCount = 0;
+    for (Marked family : families) {
+      int first = kept.size();
+      int end = verdicts.possibleEnd(family.marks());
+      for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
+        int offset = Candidate.offset(candidates[i]);
+        long cells = verdicts.possibleCells(family.marks(), offset);
+        boolean repeated = i > 0 && candidates[i] == candidates[i - 1];
+        if ((cells >>> (offset / Marks.CELL_BASES) & 1) != 0 && !repeated) {
+          kept.add(candidates[i]);
+          for (Marks ofTrack : family.marks()) {
+            ofTrack.fetchShallow(offset, prefetch);
+          }
+        }
+      }
+      if (kept.size() > first) {
+        FamilyText parts = requireNonNull(text).family(family.key());
+        parts.fetchHeaders(prefetch);
+        located.add(
+            new Located(new Marked(family.key(), first, kept.size(), family.marks()), parts));
+      }
+    }
+    return located;
+  }
+
+  private List<Opened> open(List<Located> families) {
+    List<Opened> opened = new ArrayList<>(families.size());
+    for (Located family : families) {
+      Dictionary dictionary = family.text().dictionary();
+      for (int i = family.candidates().from(); i < family.candidates().to(); i++) {
+        int offset = Candidate.offset(kept.get(i));
+        if (offset < dictionary.length()) {
+          dictionary.fetchWindow(offset, prefetch);
+        }
+      }
+      opened.add(new Opened(family.candidates(), family.text(), dictionary));
+    }
+    return opened;
+  }
+
+  private void expandFamily(Opened family) {
+    shortHits.clear();
+    longProbeHits.clear();
+    for (int i = family.candidates().from(); i < family.candidates().to(); i++) {
+      verify(family, kept.get(i));
+    }
+    if (shortHits.isEmpty() && longProbeHits.isEmpty()) {
+      return;
+    }
+    long[] outliers = outliers(family.candidates().marks());
+    for (Block block : family.text().blocks()) {
+      var visit = new BlockVisit(family.candidates().key(), block, samples, outliers);
+      for (DictionaryHit hit : shortHits) {
+        lookups.add(hit, visit);
+      }
+      if (!longProbeHits.isEmpty()) {
+        cancellation.check();
+        new LongMatches(family.dictionary(), visit, verdicts, output).finish(longProbeHits);
+      }
+    }
+  }
+
+  /** The samples that are outliers in any of a family's marks. */
+  private static long[] outliers(Marks[] marks) {
+    var ids = new BitSet(0);
+    for (Marks ofTrack : marks) {
+      ids.or(BitSet.valueOf(ofTrack.outliers()));
+    }
+    return ids.toLongArray();
+  }
+
+  private void verify(Opened family, long candidate) {
+    int offset = Candidate.offset(candidate);
+    if (offset >= family.dictionary().length()) {
+      return;
+    }
+    Matcher matcher = matcher(Candidate.pattern(candidate));
+    long window = family.dictionary().window(offset);
+    int mismatches =
+        matcher.isLong()
+            ? matcher.pattern().probe().mismatches(window)
+            : matcher.mismatches(0, window);
+    if (mismatches > matcher.maxMismatches()) {
+      return;
+    }
+    var hit = new DictionaryHit(matcher, offset, new long[] {window}, mismatches);
+    if (matcher.isLong()) {
+      longProbeHits.add(hit);
+      return;
+    }
+    verdicts.judge(family.candidates().marks(), hit);
+    if (!hit.isRuledOut() || hit.sparesOutliers) {
+      shortHits.add(hit);
+    }
+  }
+
+  private Matcher matcher(int pattern) {
+    Matcher matcher = matchers[pattern];
+    if (matcher == null) {
+      matcher = Matcher.of(patterns.get(pattern));
+      matchers[pattern] = matcher;
+    }
+    return matcher;
+  }
+}

@@ -1,0 +1,202 @@
+package org.seqshard.index.match;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Strand;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.index.filter.Row;
+import org.seqshard.index.filter.RowCollector;
+import org.seqshard.index.filter.RowFilter;
+import org.seqshard.index.range.BinRange;
+import org.seqshard.index.regions.Partners;
+import org.seqshard.index.regions.RegionIndex;
+import org.seqshard.index.regions.RegionLookups;
+import org.seqshard.index.text.Block;
+import org.seqshard.index.text.Lanes;
+import org.seqshard.index.text.Roster;
+import org.seqshard.wire.Scan;
+
+/**
+ * Turns the carriers of hits into a scan's rows or counts, working out positions only if need be.
+ */
+final class HitOutput {
+  private static final class HitRow extends Row {
+    @Nullable DictionaryHit hit;
+
+    @Override
+    public String sequence() {
+      return requireNonNull(hit).sequence();
+    }
+  }
+
+  private final Scan scan;
+  private final @Nullable SampleCounts counts;
+  private final @Nullable HitListing listing;
+  private final Consumer<RowBatch> sink;
+  private final HitRow row = new HitRow();
+  private final long[] outliers = Roster.noLanes(Block.MAX_LANES);
+  private final long[] facing = Roster.noLanes(Block.MAX_LANES);
+  private @Nullable RegionIndex regions;
+
+  // Most counts need none of these, and making them would take longer than a single-copy census.
+  private @Nullable Carriers carriers;
+  private @Nullable RowCollector rows;
+  private @Nullable RegionTests tests;
+
+  private record RegionTests(RowFilter filter, @Nullable Partners partners) {}
+
+  HitOutput(Scan scan, Consumer<RowBatch> sink) {
+    this.scan = scan;
+    this.sink = sink;
+    this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, sink) : null;
+    this.listing = HitListing.canServe(scan) ? new HitListing(scan, sink) : null;
+  }
+
+  void enter(BinRange range) {
+    regions = range.regions();
+    tests = null;
+  }
+
+  private RegionTests tests() {
+    if (tests == null) {
+      var lookups = new RegionLookups(requireNonNull(regions), scan);
+      Partners partners = scan.hasJoin() ? lookups.partners(scan.getJoin()) : null;
+      tests = new RegionTests(lookups.filter(scan.getLeft().getFilter()), partners);
+    }
+    return tests;
+  }
+
+  private RowCollector rows() {
+    if (rows == null) {
+      rows = RowCollector.of(scan, sink);
+    }
+    return rows;
+  }
+
+  private Carriers carriers() {
+    if (carriers == null) {
+      carriers = new Carriers();
+    }
+    return carriers;
+  }
+
+  /** Whether the carriers of a short hit take more than counting. */
+  boolean needsPositions(DictionaryHit hit, boolean nearEdge) {
+    return counts == null
+        || nearEdge
+        || hit.onPlus == Verdict.MAYBE
+        || hit.onMinus == Verdict.MAYBE;
+  }
+
+  /** Adds the selected lanes that carry a short hit, which lies in an event's segment. */
+  void addCarriers(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
+    if (hit.sparesOutliers && visit.takeOutliers(lanes, outliers)) {
+      addByStrand(hit.withoutVerdicts(), visit, event, outliers);
+    }
+    boolean nearEdge = visit.core.nearEdge(event);
+    if (counts != null
+        && !nearEdge
+        && !counts.isByStrand()
+        && hit.onPlus == Verdict.YES
+        && hit.onMinus == Verdict.YES) {
+      visit.count(lanes, counts.of(hit, Strand.PLUS));
+    } else {
+      addByStrand(hit, visit, event, lanes);
+    }
+  }
+
+  private void addByStrand(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
+    for (int side = 0; side < 2; side++) {
+      boolean flipped = side == 1;
+      Strand strand = hit.strand(flipped);
+      Verdict verdict = hit.verdict(strand);
+      if (verdict == Verdict.NO || !visit.facing(lanes, flipped, facing)) {
+        continue;
+      }
+      if (counts != null && verdict == Verdict.YES && !visit.core.nearEdge(event)) {
+        visit.count(facing, counts.of(hit, strand));
+      } else {
+        carriers().locate(hit, visit, event, facing, flipped);
+        addLocated(hit, strand, visit, carriers());
+      }
+    }
+  }
+
+  /** Adds a match that its bin {@link Carriers#reports}, if it passes the filter. */
+  void addRow(DictionaryHit hit, BlockVisit visit, int lane, int position) {
+    Strand strand = hit.strand(visit.block.lanes().flipped(lane));
+    if (hit.verdict(strand) != Verdict.NO) {
+      carriers().locate(hit, visit, lane, position);
+      addLocated(hit, strand, visit, carriers());
+    }
+  }
+
+  private void addLocated(DictionaryHit hit, Strand strand, BlockVisit visit, Carriers located) {
+    Lanes lanes = visit.block.lanes();
+    row.hit = hit;
+    row.family = visit.key;
+    row.motif = hit.matcher.pattern().motif();
+    row.mismatches = hit.mismatches;
+    row.strand = strand;
+    if (hit.verdict(strand) == Verdict.MAYBE) {
+      filter(hit, lanes, located);
+    }
+    if (counts != null) {
+      Tally tally = counts.of(hit, strand);
+      for (int i = 0; i < located.size; i++) {
+        tally.add(located.samples[i]);
+      }
+    } else if (listing != null) {
+      listing.add(hit, strand, lanes, located);
+    } else {
+      for (int i = 0; i < located.size; i++) {
+        moveRow(hit, lanes, located, i);
+        collectRow();
+      }
+    }
+  }
+
+  private void filter(DictionaryHit hit, Lanes lanes, Carriers located) {
+    RowFilter filter = tests().filter();
+    int size = located.size;
+    located.size = 0;
+    for (int i = 0; i < size; i++) {
+      moveRow(hit, lanes, located, i);
+      if (filter.test(row)) {
+        located.keep(i);
+      }
+    }
+  }
+
+  private void moveRow(DictionaryHit hit, Lanes lanes, Carriers located, int index) {
+    row.sample = located.samples[index];
+    row.ordinal = lanes.ordinal(located.lanes[index]);
+    row.chrom = lanes.chrom(located.lanes[index]);
+    row.start = located.starts[index];
+    row.end = row.start + hit.matcher.pattern().motifLength();
+  }
+
+  private void collectRow() {
+    Partners partners = scan.hasJoin() ? tests().partners() : null;
+    if (partners == null) {
+      rows().add(row);
+      return;
+    }
+    partners.find(row);
+    while (partners.next()) {
+      rows().add(row, partners.row());
+    }
+  }
+
+  void finish() {
+    if (counts != null) {
+      counts.flush();
+    } else if (listing != null) {
+      listing.flush();
+    } else if (rows != null) {
+      rows.finish();
+    }
+  }
+}

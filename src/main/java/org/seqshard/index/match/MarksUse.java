@@ -1,0 +1,39 @@
+package org.seqshard.index.match;
+
+import java.util.List;
+import org.seqshard.index.dna.Bases;
+import org.seqshard.index.filter.Conjuncts;
+import org.seqshard.wire.Filter;
+import org.seqshard.wire.Fit;
+import org.seqshard.wire.MatchSource;
+import org.seqshard.wire.Scan;
+
+/** What marks can do for a scan of matches. */
+public final class MarksUse {
+  private MarksUse() {}
+
+  /** The tracks that every row must touch. Text that their marks rule out is not read. */
+  public static List<String> requiredTracks(Scan scan) {
+    return Conjuncts.of(scan.getLeft().getFilter())
+        .filter(Filter::hasTrackTest)
+        .map(Filter::getTrackTest)
+        .filter(test -> needsTouch(test.getFit()) && fitsWindow(scan.getLeft().getMatches()))
+        .map(Filter.TrackTest::getTrack)
+        .toList();
+  }
+
+  /** Marks say nothing of longer matches. */
+  static boolean fitsWindow(MatchSource source) {
+    int room = Bases.WINDOW - source.getPam3().length() - source.getPam5().length();
+    for (String motif : source.getMotifsList()) {
+      if (motif.length() > room) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static boolean needsTouch(Fit fit) {
+    return fit.getRelation() != Fit.Relation.NEAR || fit.getDistance() <= 0;
+  }
+}

@@ -1,0 +1,114 @@
+package org.seqshard.index.match;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.seqshard.index.dna.Bases;
+import org.seqshard.index.dna.Probe;
+
+/**
+ * Rules out places for a probe in strips of 64 offsets, one bit for each. Every letter gives a word
+ * of mismatches for a strip, and those are summed in bit-sliced counters. The loops over strips are
+ * kept plain so that the compiler turns them into vector instructions.
+ */
+final class StripSieve {
+  /** The arrays then fit the CPU's first cache. */
+  static final int STRIPS = 512;
+
+  private static final int ANY_BASE = 15;
+  private static final int SET_SHIFT = 5;
+
+  // The high and low bits of a strip's bases, and of the 32 after them, the first in the top bit.
+  private final long[] high = new long[STRIPS];
+  private final long[] low = new long[STRIPS];
+  private final long[] nextHigh = new long[STRIPS];
+  private final long[] nextLow = new long[STRIPS];
+
+  private final long[] carry = new long[STRIPS];
+  private final long[][] counters = new long[4][STRIPS];
+  private final long[] failed = new long[STRIPS];
+  private int size;
+
+  /**
+   * The letters to test, each as its set and its place. With 2k + 8 plain ones, some 1 in 30,000
+   * random places has no more than k mismatches, and the rest of the probe is not worth testing.
+   */
+  static int[] letters(Probe probe) {
+    int enough = 2 * probe.maxMismatches() + 8;
+    int[] all =
+        IntStream.range(0, probe.length())
+            .filter(place -> probe.set(place) != ANY_BASE)
+            .map(place -> probe.set(place) << SET_SHIFT | place)
+            .toArray();
+    int[] plain = Arrays.stream(all).filter(l -> Integer.bitCount(l >>> SET_SHIFT) == 1).toArray();
+    if (plain.length < enough) {
+      return all;
+    }
+    // Letters from all over the probe are fooled less by a repeat that shares a part of it.
+    return IntStream.range(0, enough).map(i -> plain[i * plain.length / enough]).toArray();
+  }
+
+  int size() {
+    return size;
+  }
+
+  void clear() {
+    size = 0;
+  }
+
+  /** Adds a strip: the 64 offsets of two words, whose windows reach into a third. */
+  void add(long first, long second, long third) {
+    high[size] = lowBits(first >>> 1) << 32 | lowBits(second >>> 1);
+    low[size] = lowBits(first) << 32 | lowBits(second);
+    nextHigh[size] = lowBits(third >>> 1) << 32;
+    nextLow[size++] = lowBits(third) << 32;
+  }
+
+  private static long lowBits(long word) {
+    return Long.compress(word, Bases.LOW_BITS);
+  }
+
+  /** For each strip, the offsets with too many mismatches. The array is reused. */
+  long[] sift(int[] letters, int maxMismatches) {
+    // The counters start so that one mismatch too many makes them overflow.
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(maxMismatches);
+    for (int bit = 0; bit < bits; bit++) {
+      Arrays.fill(counters[bit], -(~maxMismatches >>> bit & 1));
+    }
+    Arrays.fill(failed, 0);
+    for (int letter : letters) {
+      findMismatches(letter >>> SET_SHIFT, letter & 31);
+      for (int bit = 0; bit < bits; bit++) {
+        addCarry(counters[bit], carry);
+      }
+      or(failed, carry);
+    }
+    return failed;
+  }
+
+  private void findMismatches(int set, int place) {
+    long notA = (set & 1) - 1L;
+    long notC = (set >>> 1 & 1) - 1L;
+    long notG = (set >>> 2 & 1) - 1L;
+    long notT = (set >>> 3) - 1L;
+    int rest = 63 - place;
+    for (int i = 0; i < carry.length; i++) {
+      long h = high[i] << place | nextHigh[i] >>> 1 >>> rest;
+      long l = low[i] << place | nextLow[i] >>> 1 >>> rest;
+      carry[i] = (((notA & ~l) | (notC & l)) & ~h) | (((notG & ~l) | (notT & l)) & h);
+    }
+  }
+
+  private static void addCarry(long[] counter, long[] carry) {
+    for (int i = 0; i < carry.length; i++) {
+      long before = counter[i];
+      counter[i] = before ^ carry[i];
+      carry[i] &= before;
+    }
+  }
+
+  private static void or(long[] target, long[] source) {
+    for (int i = 0; i < target.length; i++) {
+      target[i] |= source[i];
+    }
+  }
+}

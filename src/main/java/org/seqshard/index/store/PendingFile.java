@@ -1,0 +1,77 @@
+package org.seqshard.index.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hasher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import org.seqshard.common.Disk;
+
+/** Raw bytes on their way to becoming a stored file. Closing it unpublished leaves nothing. */
+public final class PendingFile implements AutoCloseable {
+  static final String SUFFIX = ".tmp";
+
+  private final Path folder;
+  private final boolean durable;
+  private final Path path;
+  private final FileChannel channel;
+  private final Hasher digest = FileFormat.DIGEST.newHasher();
+
+  PendingFile(Path folder, boolean durable) {
+    this.folder = folder;
+    this.durable = durable;
+    try {
+      // A temporary file is readable by its owner only, and keeps that when renamed.
+      this.path = Files.createTempFile(folder, "", SUFFIX);
+      this.channel = FileChannel.open(path, WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void write(ByteBuffer bytes) {
+    digest.putBytes(bytes.duplicate());
+    try {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes, syncs, renames and syncs the folder. Returns the name that the content earned. */
+  public String publish() {
+    String name = FileFormat.name(digest.hash());
+    try {
+      // File times are coarse. Backdated, the file shows a write that follows within one tick.
+      Files.setLastModifiedTime(path, FileTime.from(Instant.now().minusSeconds(1)));
+      if (durable) {
+        channel.force(true);
+      }
+      Files.move(path, folder.resolve(name), ATOMIC_MOVE);
+      if (durable) {
+        Disk.sync(folder);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return name;
+  }
+
+  @Override
+  public void close() {
+    try (channel) {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

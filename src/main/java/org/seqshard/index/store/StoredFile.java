@@ -1,0 +1,214 @@
+package org.seqshard.index.store;
+
+import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
+import static org.seqshard.index.store.FileFormat.FOOTER_BYTES;
+import static org.seqshard.index.store.FileFormat.HEADER_BYTES;
+import static org.seqshard.index.store.FileFormat.INT;
+import static org.seqshard.index.store.FileFormat.LONG;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.FileRef;
+
+/**
+ * A mapped file. It stays readable while it is reachable, even once deleted. Thread-safe.
+ *
+ * <p>Its bytes can change at any time, since the system reads dropped pages from the disk again. So
+ * each request checks what it reads, and keeps for later requests only copies on the heap. Offsets
+ * are the writer's positions. A check that fails throws UNAVAILABLE.
+ */
+public final class StoredFile {
+  /** What the views of one opening share. */
+  private record Source(
+      FileRef ref,
+      File file,
+      @Nullable Object inode,
+      long modifiedMillis,
+      MemorySegment whole,
+      AtomicBoolean foundDamaged,
+      Runnable onDamage) {}
+
+  private final Source source;
+  private final MemorySegment mapping;
+  private final MemorySegment body;
+  private final MemorySegment checksums;
+
+  static StoredFile map(FileRef ref, Path path, Runnable onDamage) throws IOException {
+    File file = path.toFile();
+    long modifiedMillis = file.lastModified();
+    Object inode = inode(path);
+    try (var channel = FileChannel.open(path)) {
+      MemorySegment whole = Mappings.readingAhead(channel);
+      return new StoredFile(
+          new Source(ref, file, inode, modifiedMillis, whole, new AtomicBoolean(), onDamage),
+          whole);
+    }
+  }
+
+  private static @Nullable Object inode(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
+  private StoredFile(Source source, MemorySegment mapping) {
+    this.source = source;
+    this.mapping = mapping;
+    // A file too short for its frame gets an empty body, and fails in damage().
+    long start = Math.min(HEADER_BYTES, mapping.byteSize());
+    long framed = Math.max(0, mapping.byteSize() - HEADER_BYTES - FOOTER_BYTES);
+    long blocks = Math.ceilDiv(framed, BLOCK_BYTES + Integer.BYTES);
+    this.body = mapping.asSlice(start, Math.max(0, framed - blocks * Integer.BYTES));
+    this.checksums = mapping.asSlice(start + body.byteSize(), framed - body.byteSize());
+  }
+
+  public FileRef ref() {
+    return source.ref;
+  }
+
+  /** The same file, for a reader that goes through much of it in order. */
+  public StoredFile readingAhead() {
+    return new StoredFile(source, source.whole);
+  }
+
+  /** The same file through a second mapping, which does not read ahead. */
+  StoredFile mapPageByPage() throws IOException {
+    try (var channel = FileChannel.open(source.file.toPath())) {
+      return new StoredFile(source, Mappings.pageByPage(channel));
+    }
+  }
+
+  /** How many bytes the writer wrote. */
+  public long size() {
+    return body.byteSize();
+  }
+
+  /** A stretch, checked now. It is for this request only. */
+  public MemorySegment read(long offset, long bytes) {
+    check(offset, bytes);
+    return body.asSlice(offset, bytes);
+  }
+
+  /** All that the writer wrote, checked now. It is for this request only. */
+  public MemorySegment readAll() {
+    return read(0, size());
+  }
+
+  public int readInt(long offset) {
+    check(offset, Integer.BYTES);
+    return body.get(INT, offset);
+  }
+
+  public long readLong(long offset) {
+    check(offset, Long.BYTES);
+    return body.get(LONG, offset);
+  }
+
+  /** Checks the blocks that a stretch touches, at 25 to 50 ns each, and allocates nothing. */
+  public void check(long offset, long bytes) {
+    Objects.checkFromIndexSize(offset, bytes, body.byteSize());
+    for (long block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + bytes; block++) {
+      int expected = checksums.get(INT, block * Integer.BYTES);
+      int actual = BlockChecksums.of(body, block);
+      if (expected != actual) {
+        throw damaged(
+            "expected checksum %08x for block %d, found %08x".formatted(expected, block, actual));
+      }
+    }
+  }
+
+  /** Checks the whole file, frame and all, faster than {@link #readAll} does. */
+  public void checkWhole() {
+    Optional<String> damage = damage();
+    if (damage.isPresent()) {
+      throw damaged(damage.get());
+    }
+  }
+
+  /**
+   * Starts the load of the checksum that a {@link #check} at this offset will need. Keep the
+   * result, or the compiler drops the load.
+   */
+  public int touchChecksum(long offset) {
+    return checksums.get(INT, offset / BLOCK_BYTES * Integer.BYTES);
+  }
+
+  /**
+   * For loops that {@link #check} each stretch themselves before an answer depends on it, and for
+   * structures with checksums of their own. It starts at a multiple of 64 bytes.
+   */
+  public MemorySegment unchecked() {
+    return body;
+  }
+
+  /** The file with its frame, unchecked: whoever receives a copy verifies it. */
+  public MemorySegment whole() {
+    return source.whole;
+  }
+
+  /**
+   * False once a check has failed, or anything has written to the file or deleted it. Costs one
+   * system call.
+   */
+  public boolean untouched() {
+    return !source.foundDamaged.get() && source.file.lastModified() == source.modifiedMillis;
+  }
+
+  /** Like {@link #untouched}, but also sees a swap or a cut that kept the file's time. */
+  boolean mapsWhatIsOnDisk() {
+    try {
+      return untouched()
+          && source.file.length() == source.whole.byteSize()
+          && Objects.equals(source.inode, inode(source.file.toPath()));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Notes that the file is damaged, so that it gets replaced, and returns the error to throw. */
+  public SeqshardException damaged(String how) {
+    source.foundDamaged.set(true);
+    source.onDamage.run();
+    return new SeqshardException(
+        ErrorCode.UNAVAILABLE, "File " + source.file + " is damaged: " + how + ".");
+  }
+
+  /** Reads the whole file, and says what is wrong with it, if anything. */
+  Optional<String> damage() {
+    return frameDamage().or(this::contentDamage);
+  }
+
+  /** What is wrong with the size or the header, if anything. Reads one page. */
+  Optional<String> frameDamage() {
+    long size = mapping.byteSize();
+    if (size != ref().getBytes()) {
+      return Optional.of("expected %d bytes, found %d".formatted(ref().getBytes(), size));
+    }
+    if (mapping.get(LONG, 0) != FileFormat.MAGIC || mapping.get(INT, 8) != ref().getKindValue()) {
+      return Optional.of("expected a file of kind " + ref().getKind());
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> contentDamage() {
+    long footer = whole().byteSize() - FOOTER_BYTES;
+    int expected = whole().get(INT, footer);
+    int actual = FileFormat.checksum(whole().asSlice(0, footer));
+    return expected == actual
+        ? Optional.empty()
+        : Optional.of("expected checksum %08x, found %08x".formatted(expected, actual));
+  }
+
+  int formatVersion() {
+    return mapping.get(INT, 12);
+  }
+}

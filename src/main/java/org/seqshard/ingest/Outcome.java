@@ -1,9 +1,0 @@
-package org.seqshard.ingest;
-
-/**
- * An acknowledged change.
- *
- * @param version the version that made it
- * @param changed false if an earlier commit had already made it
- */
-public record Outcome(long version, boolean changed) {}

@@ -1,8 +1,0 @@
-package org.seqshard.ingest;
-
-/** The genome whose coordinates an uploaded track uses. */
-public sealed interface TrackTarget {
-  record OfUpload(String upload) implements TrackTarget {}
-
-  record OfSample(String name) implements TrackTarget {}
-}

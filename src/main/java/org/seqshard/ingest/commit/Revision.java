@@ -1,0 +1,228 @@
+package org.seqshard.ingest.commit;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.ingest.transfer.Receipts;
+import org.seqshard.wire.Addition;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.TrackRecord;
+import org.seqshard.wire.Upload;
+
+/** What a change comes to against one state: the records that start and end, and what to index. */
+final class Revision {
+  private final CatalogState state;
+  private final Dataset stored;
+  private final boolean replace;
+  private final int generation;
+  private final List<SampleRecord> started = new ArrayList<>();
+  private final List<Integer> ended = new ArrayList<>();
+  private final List<Addition> additions = new ArrayList<>();
+  private int nextId;
+  private long madeIn;
+
+  /**
+   * Throws if the change conflicts with what is stored.
+   *
+   * @param generation for new tracks; above that of every track ever committed
+   */
+  Revision(Change change, CatalogState state, int generation) {
+    this.state = state;
+    this.stored = state.dataset();
+    this.replace = change.replace();
+    this.generation = generation;
+    this.nextId = state.nextSampleId();
+    for (Change.Sample sample : change.samples()) {
+      String genome = sample.genome();
+      if (genome == null) {
+        edit(sample, stored.sample(sample.name()));
+      } else {
+        put(sample, Receipts.parse(genome, FileKind.STAGED_GENOME));
+      }
+    }
+    change.remove().forEach(this::remove);
+  }
+
+  /** The version that made the change, if it has been made already. */
+  Optional<Outcome> earlierOutcome() {
+    return started.isEmpty() && ended.isEmpty()
+        ? Optional.of(new Outcome(madeIn, false))
+        : Optional.empty();
+  }
+
+  List<Addition> additions() {
+    return additions;
+  }
+
+  CommitVersion.Builder toCommit() {
+    return CommitVersion.newBuilder()
+        .setParentVersion(state.version())
+        .addAllStarted(started)
+        .addAllEnded(ended);
+  }
+
+  private void put(Change.Sample sample, Upload genome) {
+    SampleRecord old = stored.find(sample.name()).orElse(null);
+    if (old != null && !replace) {
+      requireRepeat(sample, old, genome);
+      madeIn = Math.max(madeIn, old.getAddedVersion());
+    } else if (old != null && canKeepText(sample, old, genome)) {
+      var record = old.toBuilder().clearTags().clearAttributes().clearTracks();
+      start(describe(record, sample, old.getTracksMap()), old);
+    } else {
+      if (old != null) {
+        ended.add(old.getId());
+      }
+      var record =
+          SampleRecord.newBuilder()
+              .setId(nextId++)
+              .setName(sample.name())
+              .setDigest(genome.getDigest())
+              .setCut(genome.getFile().getName())
+              .setContigs(genome.getContigs())
+              .setBases(genome.getBases());
+      additions.add(Addition.newBuilder().setSample(record.getId()).setUpload(genome).build());
+      started.add(describe(record, sample, Map.of()));
+    }
+  }
+
+  /** Two uploads of one genome may be cut differently, and a new track fits only its own cut. */
+  private static boolean canKeepText(Change.Sample sample, SampleRecord old, Upload genome) {
+    return old.getDigest().equals(genome.getDigest())
+        && sample.tracks().entrySet().stream()
+            .allMatch(track -> fits(old, track.getKey(), track.getValue()));
+  }
+
+  private static boolean fits(SampleRecord sample, String track, String receipt) {
+    return isSame(sample.getTracksMap().get(track), receipt)
+        || Receipts.parse(receipt, FileKind.STAGED_TRACK).getCut().equals(sample.getCut());
+  }
+
+  /**
+   * Tracks and attributes that the sample has gained since do not stop a sheet from being a repeat.
+   */
+  private static void requireRepeat(Change.Sample sample, SampleRecord old, Upload genome) {
+    if (!old.getDigest().equals(genome.getDigest())) {
+      throw conflict(old, "another genome");
+    }
+    if (!Set.copyOf(old.getTagsList())
+        .equals(Set.copyOf(Objects.requireNonNullElse(sample.tags(), List.of())))) {
+      throw conflict(old, "other tags");
+    }
+    if (sample.attributes() != null
+        && !old.getAttributesMap().entrySet().containsAll(sample.attributes().entrySet())) {
+      throw conflict(old, "other attributes");
+    }
+    sample
+        .tracks()
+        .forEach(
+            (name, receipt) -> {
+              if (!isSame(old.getTracksMap().get(name), receipt)) {
+                throw conflict(old, "no track \"" + name + "\" of this content");
+              }
+            });
+  }
+
+  private void edit(Change.Sample sample, SampleRecord old) {
+    sample
+        .tracks()
+        .forEach(
+            (name, receipt) -> {
+              TrackRecord track = old.getTracksMap().get(name);
+              if (track != null && !replace && !isSame(track, receipt)) {
+                throw conflict(old, "another track \"" + name + "\"");
+              }
+            });
+    start(describe(old.toBuilder(), sample, old.getTracksMap()), old);
+  }
+
+  private SampleRecord describe(
+      SampleRecord.Builder record, Change.Sample sample, Map<String, TrackRecord> oldTracks) {
+    if (sample.tags() != null) {
+      record.clearTags().addAllTags(sample.tags().stream().distinct().toList());
+    }
+    if (sample.attributes() != null) {
+      record.putAllAttributes(sample.attributes());
+    }
+    new TreeMap<>(sample.tracks())
+        .forEach(
+            (name, receipt) -> {
+              TrackRecord old = oldTracks.get(name);
+              record.putTracks(
+                  name, old != null && isSame(old, receipt) ? old : add(record, name, receipt));
+            });
+    return record.build();
+  }
+
+  private TrackRecord add(SampleRecord.Builder sample, String name, String receipt) {
+    Upload upload = Receipts.parse(receipt, FileKind.STAGED_TRACK);
+    if (!upload.getCut().equals(sample.getCut())) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT,
+          "Track \"%s\" was uploaded for another genome than sample \"%s\" has. Nothing was changed."
+              .formatted(name, sample.getName()));
+    }
+    additions.add(
+        Addition.newBuilder()
+            .setSample(sample.getId())
+            .setTrack(name)
+            .setGeneration(generation)
+            .setUpload(upload)
+            .build());
+    return TrackRecord.newBuilder()
+        .setGeneration(generation)
+        .setRegions(upload.getRegions())
+        .setLongestRegion(upload.getLongestRegion())
+        .setDigest(upload.getDigest())
+        .build();
+  }
+
+  private void start(SampleRecord record, SampleRecord old) {
+    if (record.equals(old)) {
+      madeIn = Math.max(madeIn, old.getFromVersion());
+    } else {
+      started.add(record);
+    }
+  }
+
+  /** A name that no retained version knows is taken for a typing error, not for a repeat. */
+  private void remove(String name) {
+    long removedIn =
+        state.samples().stream()
+            .filter(record -> record.getName().equals(name))
+            .mapToLong(SampleRecord::getUntilVersion)
+            .max()
+            .orElse(0);
+    if (removedIn > 0 && stored.find(name).isEmpty()) {
+      madeIn = Math.max(madeIn, removedIn);
+    } else {
+      ended.add(stored.sample(name).getId());
+    }
+  }
+
+  private static boolean isSame(@Nullable TrackRecord track, String receipt) {
+    ByteString digest = Receipts.parse(receipt, FileKind.STAGED_TRACK).getDigest();
+    return track != null && track.getDigest().equals(digest);
+  }
+
+  private static SeqshardException conflict(SampleRecord old, String difference) {
+    return new SeqshardException(
+        ErrorCode.CONFLICT,
+        "Sample \"%s\" is already stored, with %s. Use --replace to replace it. Nothing was changed."
+            .formatted(old.getName(), difference));
+  }
+}

@@ -1,0 +1,128 @@
+package org.seqshard.ingest.export;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.index.bins.BinRecords;
+import org.seqshard.index.bins.Directory;
+import org.seqshard.index.bins.DirectoryFiles;
+import org.seqshard.index.bins.FastaExport;
+import org.seqshard.index.dna.Bin;
+import org.seqshard.index.dna.BinText;
+import org.seqshard.ingest.transfer.Parts;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.PartsRequest;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+
+/** Reads one sample of a pinned state back from the bin ranges, from any replica that answers. */
+public final class StoredSample {
+  /** Some 16 Mb, or 4 MB of heap, at the default radius. */
+  private static final int BINS_A_ROUND = 512;
+
+  private final Catalog catalog;
+  private final Parts parts;
+  private final int sample;
+  private final NavigableMap<Long, Range> rangesByLow = new TreeMap<>();
+
+  public StoredSample(Catalog catalog, Parts parts, CatalogState state, int sample) {
+    this.catalog = catalog;
+    this.parts = parts;
+    this.sample = sample;
+    state
+        .ranges(RangeKind.BIN_RANGE)
+        .forEach(range -> rangesByLow.put(range.getLow().getKey(), range));
+  }
+
+  /** Good for its contigs and bins, but not for an export. */
+  public Directory directory() {
+    return withDirectory(directory -> directory);
+  }
+
+  /** Opens the stream only once the directory has been read. */
+  void export(Supplier<OutputStream> out) {
+    var _ =
+        withDirectory(
+            directory -> {
+              Iterator<BinText> texts =
+                  Iterators.concat(
+                      Iterators.transform(
+                          Lists.partition(directory.bins(), BINS_A_ROUND).iterator(),
+                          bins -> texts(bins).iterator()));
+              try {
+                FastaExport.write(directory, texts, out.get());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              return directory;
+            });
+  }
+
+  private <T> T withDirectory(Function<Directory, T> use) {
+    Range range = rangeOf(DirectoryFiles.keyOf(sample));
+    try (Parts.Pulled pulled = pull(range, FileKind.DIRECTORIES, List.of())) {
+      return use.apply(Directory.read(pulled.only().getFirst()));
+    }
+  }
+
+  private List<BinText> texts(List<Bin> bins) {
+    Map<Range, List<Bin>> byRange = bins.stream().collect(groupingBy(bin -> rangeOf(bin.key())));
+    return InParallel.sideBySide(
+            List.copyOf(byRange.entrySet()), own -> texts(own.getKey(), own.getValue()))
+        .stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparingInt(text -> text.bin().ordinal()))
+        .toList();
+  }
+
+  private List<BinText> texts(Range range, List<Bin> bins) {
+    try (Parts.Pulled pulled = pull(range, FileKind.TEXT, bins)) {
+      return pulled.only().stream().map(part -> new BinRecords(part).next()).toList();
+    }
+  }
+
+  private Range rangeOf(long key) {
+    return Objects.requireNonNull(rangesByLow.floorEntry(key)).getValue();
+  }
+
+  private Parts.Pulled pull(Range range, FileKind kind, List<Bin> bins) {
+    var stored = PartsRequest.Stored.newBuilder().setSample(sample);
+    range.getFilesList().stream().filter(file -> file.getKind() == kind).forEach(stored::addFiles);
+    bins.forEach(bin -> stored.addKeys(bin.key()).addOrdinals(bin.ordinal()));
+    PartsRequest request = PartsRequest.newBuilder().setStored(stored).build();
+    List<String> failures = new ArrayList<>();
+    for (String node :
+        range.getReplicasList().stream()
+            .sorted(Comparator.comparing(n -> !catalog.isUp(n)))
+            .toList()) {
+      try {
+        return parts.pull(Map.of(node, request));
+      } catch (SeqshardException e) {
+        failures.add(e.getMessage());
+      }
+    }
+    throw new SeqshardException(
+        ErrorCode.UNAVAILABLE,
+        "No replica of bin range %d answers. %s"
+            .formatted(range.getId(), String.join(" ", failures)));
+  }
+}

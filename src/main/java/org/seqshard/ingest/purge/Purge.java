@@ -1,0 +1,106 @@
+package org.seqshard.ingest.purge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.LateChanges;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.ingest.build.Build;
+import org.seqshard.ingest.build.BuildTurns;
+import org.seqshard.ingest.build.Tries;
+import org.seqshard.wire.BinTask;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.SweepTask;
+import org.seqshard.wire.VersionRecord;
+
+/**
+ * Takes removed samples off the disks. Their private text lies among shared text in the
+ * dictionaries, so every range is built anew from the samples that remain.
+ */
+public record Purge(Build.Tools tools, BuildTurns turns) {
+  /** Does only the sweep if nothing has been removed since the last purge. */
+  public PurgeReport run(boolean endPins, int waitSeconds, long sinceIndex) {
+    var tries = new Tries(tools.catalog());
+    List<Long> ended = tries.run(() -> rebuild(endPins, sinceIndex, tries));
+    return report(ended, SweepTask.newBuilder().setDropUploads(true).setWaitSeconds(waitSeconds));
+  }
+
+  public PurgeReport verify(int waitSeconds) {
+    return report(List.of(), SweepTask.newBuilder().setWaitSeconds(waitSeconds));
+  }
+
+  /** Returns the versions that it ended. */
+  private List<Long> rebuild(boolean endPins, long sinceIndex, Tries tries) {
+    Catalog catalog = tools.catalog();
+    if (LateChanges.isLateForPurge(catalog.current(), sinceIndex)) {
+      throw new Tries.Final(ErrorCode.UNAVAILABLE, LateChanges.REFUSAL);
+    }
+    try (BuildTurns.Turn turn = turns.take();
+        StateHold pin = catalog.pin()) {
+      CatalogState parent = pin.state();
+      if (parent.head().getUnpurgedSamples() == 0) {
+        return List.of();
+      }
+      requireNoPins(parent, endPins);
+      var task = BinTask.newBuilder().setPurge(true).setIndex(parent.index()).build();
+      CommitVersion files = new Build(tools, turn.id(), parent, tries::downFor).run(task);
+      CatalogState newest = catalog.current();
+      requireNoPins(newest, endPins);
+      if (!newest.dataset().allIds().equals(parent.dataset().allIds())) {
+        throw new SeqshardException(
+            ErrorCode.UNAVAILABLE, "A sample was removed during the purge.");
+      }
+      var commit =
+          files.toBuilder().setBuild(turn.id()).setParentVersion(newest.version()).setPurge(true);
+      // A pin makes no version, so the parent version does not show one that came after the check.
+      long seen = Math.min(sinceIndex, newest.index());
+      Tries.commit(catalog, Command.newBuilder().setCommitVersion(commit).setSinceIndex(seen));
+      return newest.head().getVersionsList().stream().map(VersionRecord::getVersion).toList();
+    }
+  }
+
+  private static void requireNoPins(CatalogState state, boolean endPins) {
+    if (!endPins && state.head().getPinsCount() > 0) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT,
+          "A purge ends every earlier version, and these are pinned: %s. Unpin them, or use --end-pins."
+              .formatted(state.head().getPinsMap()));
+    }
+  }
+
+  private PurgeReport report(List<Long> ended, SweepTask.Builder task) {
+    CatalogState state;
+    // Held any longer, the pin would itself keep old files from being deleted.
+    try (StateHold pin = tools.catalog().pin()) {
+      state = pin.state();
+    }
+    List<String> problems = new ArrayList<>();
+    int unpurged = state.head().getUnpurgedSamples();
+    if (unpurged > 0) {
+      problems.add("Samples removed or replaced since the last purge: " + unpurged + ".");
+    }
+    SweepTask sweep = task.setIndex(state.index()).build();
+    InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, sweep))
+        .forEach(problem -> problem.ifPresent(problems::add));
+    return new PurgeReport(state.version(), ended, problems);
+  }
+
+  private Optional<String> sweep(String node, SweepTask task) {
+    try {
+      int left = tools.calls().call(node, stub -> stub.sweep(task)).getOldFiles();
+      return left == 0
+          ? Optional.empty()
+          : Optional.of(
+              "%s still has %d old files, which a query or a merge may be reading."
+                  .formatted(node, left));
+    } catch (SeqshardException e) {
+      return Optional.of(node + " could not be checked. " + e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.seqshard.ingest.transfer;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import org.seqshard.cluster.net.RpcErrors;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+
+/**
+ * Threads for long computations. They have the lowest priority, so that queries win most of a core,
+ * and are platform threads, since a busy virtual thread would hold up every request on its carrier.
+ */
+public final class Workers implements AutoCloseable {
+  private final ExecutorService threads;
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  public Workers(String name, int count) {
+    this.threads =
+        Executors.newFixedThreadPool(
+            count,
+            Thread.ofPlatform()
+                .name(name + "-", 0)
+                .priority(Thread.MIN_PRIORITY)
+                .daemon()
+                .factory());
+  }
+
+  /** Waits for the work, and throws its failure as a SeqshardException. */
+  public <T> T run(Callable<T> work) {
+    try {
+      return await(threads.submit(work));
+    } catch (RejectedExecutionException e) {
+      throw stopping(e);
+    }
+  }
+
+  private static <T> T await(Future<T> result) {
+    try {
+      return result.get();
+    } catch (ExecutionException e) {
+      throw RpcErrors.fromStatus("this node", e);
+    } catch (InterruptedException e) {
+      result.cancel(true);
+      Thread.currentThread().interrupt();
+      throw stopping(e);
+    }
+  }
+
+  public static SeqshardException stopping(Exception cause) {
+    return new SeqshardException(ErrorCode.UNAVAILABLE, "The node stopped the work.", cause);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow().forEach(waiting -> ((Future<?>) waiting).cancel(false));
+  }
+}

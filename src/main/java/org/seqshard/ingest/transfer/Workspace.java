@@ -1,0 +1,32 @@
+package org.seqshard.ingest.transfer;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.UUID;
+import org.seqshard.common.Disk;
+import org.seqshard.index.store.FileStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A scratch store with one owner, so that equal content never makes two owners share a file. */
+public record Workspace(FileStore store) implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+
+  public static Workspace within(Path parent) {
+    return new Workspace(FileStore.scratch(parent.resolve(UUID.randomUUID().toString())));
+  }
+
+  /** What cannot be deleted now goes at the node's next start. */
+  public static void delete(Path folder) {
+    try {
+      Disk.delete(folder);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", folder, e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    delete(store.folder());
+  }
+}

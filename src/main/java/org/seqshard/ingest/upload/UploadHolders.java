@@ -1,0 +1,70 @@
+package org.seqshard.ingest.upload;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.ingest.transfer.NodeCalls;
+import org.seqshard.ingest.transfer.Receipts;
+import org.seqshard.wire.IngestGrpc.IngestBlockingStub;
+import org.seqshard.wire.Upload;
+import org.seqshard.wire.UploadList;
+
+/** Asks after uploads at the nodes that took them. */
+public final class UploadHolders {
+  private static final int DEADLINE_SECONDS = 15;
+
+  private final Catalog catalog;
+  private final NodeCalls calls;
+
+  private interface Question extends BiFunction<IngestBlockingStub, UploadList, UploadList> {}
+
+  public UploadHolders(Catalog catalog, NodeCalls calls) {
+    this.catalog = catalog;
+    this.calls = calls;
+  }
+
+  /** Throws UPLOAD_LOST, naming them, if any are gone or out of reach. */
+  public void require(List<Upload> uploads) {
+    List<Upload> lost = ask(uploads, IngestBlockingStub::holdUploads);
+    if (!lost.isEmpty()) {
+      throw Receipts.lost(lost);
+    }
+  }
+
+  /** Those that are out of reach are left to expire. */
+  public void discard(List<Upload> uploads) {
+    var _ = ask(uploads, IngestBlockingStub::discardUploads);
+  }
+
+  /** The uploads in the nodes' answers, and those of nodes that gave none. */
+  private List<Upload> ask(List<Upload> uploads, Question question) {
+    Map<String, List<Upload>> byNode = uploads.stream().collect(groupingBy(Upload::getNode));
+    return InParallel.sideBySide(
+            List.copyOf(byNode.entrySet()), own -> ask(own.getKey(), own.getValue(), question))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<Upload> ask(String node, List<Upload> uploads, Question question) {
+    // A receipt comes from a client, and must not make this node call an address of its choosing.
+    if (!catalog.current().nodes().containsKey(node) || calls.isGone(node)) {
+      return uploads;
+    }
+    UploadList list = UploadList.newBuilder().addAllUploads(uploads).build();
+    try {
+      return calls
+          .call(
+              node, stub -> question.apply(stub.withDeadlineAfter(DEADLINE_SECONDS, SECONDS), list))
+          .getUploadsList();
+    } catch (SeqshardException _) {
+      return uploads;
+    }
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Calls between nodes. Every call proves that it knows the cluster's secret. Callbacks run on a few
- * shared network threads and must never block.
- */
-@NullMarked
-package org.seqshard.net;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The seam between SQL and whatever answers it: one dataset version, and scans of it. */
-@NullMarked
-package org.seqshard.plan;
-
-import org.jspecify.annotations.NullMarked;

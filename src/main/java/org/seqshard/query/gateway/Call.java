@@ -1,0 +1,124 @@
+package org.seqshard.query.gateway;
+
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.query.shard.ShardService;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardReply;
+import org.seqshard.wire.ShardRequest;
+
+/**
+ * One request to one node. Other threads only queue its events; the query's thread does the rest.
+ */
+final class Call {
+  /** Something that happened to a call. */
+  sealed interface Event {}
+
+  record Replied(Call call, ShardReply reply) implements Event {}
+
+  record Ended(Call call, @Nullable SeqshardException error) implements Event {}
+
+  private final NodeLink node;
+  private final List<NeededRange> needs;
+  private final boolean relayed;
+  private final Queue<Event> events;
+  private final Pipe pipe;
+  private final long startNanos = System.nanoTime();
+  private long workNanos;
+  private boolean timed;
+  private long number;
+  private boolean overdue;
+
+  Call(NodeLink node, List<NeededRange> needs, boolean relayed, Queue<Event> events) {
+    this.node = node;
+    this.needs = needs;
+    this.relayed = relayed;
+    this.events = events;
+    this.pipe = relayed ? node.relayPipe() : node.shardPipe();
+  }
+
+  void start(RangeWork errand) {
+    ShardRequest work = errand.work();
+    var request = work.toBuilder();
+    for (NeededRange need : needs) {
+      need.sentIn(this);
+      request.addRanges(need.rest());
+    }
+    workNanos = work.getRangeNanos() * needs.size();
+    // Only a light call says how busy its node is; a heavy one's estimate is too rough.
+    timed = !relayed && workNanos <= ShardService.HEAVY_NANOS && !errand.streams();
+    number = pipe.start(this, request.build());
+  }
+
+  /** Lets the node send one more batch of rows. Until then it waits, which is the back-pressure. */
+  void readOn() {
+    pipe.makeRoom(number);
+  }
+
+  void cancel() {
+    noteDelay();
+    pipe.cancel(number);
+  }
+
+  /** For a call that has ended, or that its query no longer waits for. */
+  void noteDelay() {
+    if (timed) {
+      long now = System.nanoTime();
+      node.delayed(now - startNanos - workNanos, now);
+    }
+  }
+
+  /** The CPU time that it is expected to take. */
+  long workNanos() {
+    return workNanos;
+  }
+
+  NodeLink node() {
+    return node;
+  }
+
+  List<NeededRange> needs() {
+    return needs;
+  }
+
+  /** Whether the node was asked to gather the ranges from their replicas, not to read them. */
+  boolean relayed() {
+    return relayed;
+  }
+
+  long startNanos() {
+    return startNanos;
+  }
+
+  boolean overNanos(long age, long now) {
+    return now - startNanos > age;
+  }
+
+  /** Whether its ranges should be asked of other replicas as well. */
+  boolean overdue() {
+    return overdue;
+  }
+
+  void markOverdue() {
+    overdue = true;
+  }
+
+  void answered(ShardAnswer answer) {
+    if (!answer.getErrorCode().isEmpty()) {
+      var code = ErrorCode.valueOf(answer.getErrorCode());
+      failed(new SeqshardException(code, answer.getErrorMessage()));
+      return;
+    }
+    events.add(new Replied(this, answer.getReply()));
+    if (answer.getEnd()) {
+      events.add(new Ended(this, null));
+    }
+  }
+
+  void failed(SeqshardException error) {
+    events.add(new Ended(this, error));
+  }
+}

@@ -1,0 +1,133 @@
+package org.seqshard.query.gateway;
+
+import com.carrotsearch.hppc.BitMixer;
+import io.grpc.BindableService;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.query.gateway.MissingRanges.Example;
+import org.seqshard.query.shard.ShardService;
+
+/** This node's way to the shards, with what it knows of their health. Thread-safe. */
+public final class Gateway {
+  /** Counts from more nodes than this go through a merge tree. */
+  private static final int MAX_FAN_OUT = 64;
+
+  private final Catalog catalog;
+  private final NodeLink.Shared shared;
+  private final String self;
+  private final ShardService ownShard;
+  private final int maxFanOut;
+  private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
+  private final HedgeBudget hedges = new HedgeBudget();
+  private volatile @Nullable Layout lastLayout;
+
+  public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
+    this(catalog, peers, ownShard, MAX_FAN_OUT);
+  }
+
+  Gateway(Catalog catalog, Peers peers, ShardService ownShard, int maxFanOut) {
+    this.self = catalog.self().getNode();
+    this.ownShard = ownShard;
+    this.catalog = catalog;
+    this.shared = new NodeLink.Shared(peers);
+    this.maxFanOut = maxFanOut;
+  }
+
+  /** To be served beside the shard service. */
+  public BindableService relayService() {
+    return new PartialSumService(this);
+  }
+
+  /**
+   * The engine of one query, which reads the state's files as the dataset's version shows them.
+   *
+   * @param charge is told the CPU nanoseconds that each step is about to cost the cluster, on the
+   *     query's thread; it may wait or throw
+   */
+  public ClusterEngine engine(
+      CatalogState state,
+      Dataset dataset,
+      Search search,
+      Cancellation cancellation,
+      DoubleConsumer charge) {
+    Layout layout = layout(state);
+    Scatter.Context context = context(layout, dataset, cancellation, MissingRanges::error);
+    return new ClusterEngine(
+        dataset,
+        new ScanRunner(layout, dataset, state.settings().getStride(), search, context, charge),
+        new Directories(layout, context));
+  }
+
+  /** Throws RANGES_UNAVAILABLE unless every range of the state has a replica that answers. */
+  public void requireReachable(CatalogState state) {
+    Layout layout = layout(state);
+    Scatter.rollCall(
+        layout.routes().toList(),
+        context(layout, state.dataset(), new Cancellation(), MissingRanges::withoutMajority));
+  }
+
+  private Scatter.Context context(
+      Layout layout,
+      Dataset dataset,
+      Cancellation cancellation,
+      BiFunction<List<Route>, Example, SeqshardException> error) {
+    var directories = new Directories(layout, direct(cancellation));
+    return new Scatter.Context(
+        hedges,
+        maxFanOut,
+        cancellation,
+        routes -> error.apply(routes, Example.find(dataset, directories)));
+  }
+
+  /** For work that is itself part of a scatter: it uses no relay, and looks up no loci. */
+  Scatter.Context direct(Cancellation cancellation) {
+    return new Scatter.Context(
+        hedges,
+        Integer.MAX_VALUE,
+        cancellation,
+        routes -> MissingRanges.error(routes, Example.NONE));
+  }
+
+  Layout currentLayout() {
+    return layout(catalog.current());
+  }
+
+  private Layout layout(CatalogState state) {
+    Layout layout = lastLayout;
+    if (layout == null || !layout.shows(state)) {
+      layout = new Layout(state, this::links, layout);
+      lastLayout = layout;
+    }
+    return layout;
+  }
+
+  /** Each gateway has its own lasting order of the nodes, and so its own few regular peers. */
+  private List<NodeLink> links(List<String> nodes) {
+    return nodes.stream().sorted(Comparator.comparingLong(this::rank)).map(this::link).toList();
+  }
+
+  private long rank(String node) {
+    return node.equals(self)
+        ? Long.MIN_VALUE
+        : BitMixer.mix64((long) self.hashCode() << Integer.SIZE ^ node.hashCode());
+  }
+
+  private NodeLink link(String node) {
+    return links.computeIfAbsent(
+        node,
+        _ ->
+            new NodeLink(
+                node, shared, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
+  }
+}

@@ -1,0 +1,104 @@
+package org.seqshard.query.gateway;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.index.suffix.SuffixRuns;
+import org.seqshard.wire.FileRef;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+
+/** The ranges of one catalog state, arranged for routing. Immutable. */
+final class Layout {
+  /** The ranges of one index, in key order. */
+  record Index(List<Route> routes, long[] lowKeys) {
+    Index(List<Route> routes) {
+      this(routes, routes.stream().mapToLong(r -> r.range().getLow().getKey()).toArray());
+    }
+
+    /** The last range that may hold the key. */
+    int lastWith(long key) {
+      int found = Arrays.binarySearch(lowKeys, key);
+      if (found < 0) {
+        return -found - 2;
+      }
+      while (found + 1 < lowKeys.length && lowKeys[found + 1] == key) {
+        found++;
+      }
+      return found;
+    }
+
+    /** Whether a range that starts at or before the key reaches it. A cut may split a key. */
+    boolean reaches(int range, long key) {
+      var high = routes.get(range).range().getHigh();
+      return key < high.getKey() || (key == high.getKey() && high.getTie() > 0);
+    }
+  }
+
+  private final List<Range> ranges;
+  private final Index bins;
+  private final Index suffixes;
+  private final Map<Integer, Route> byId;
+  private final long suffixEntries;
+
+  /** Takes over the routes of the ranges that an earlier layout has too. */
+  Layout(
+      CatalogState state, Function<List<String>, List<NodeLink>> links, @Nullable Layout earlier) {
+    Function<Range, Route> route =
+        range -> {
+          Route known = earlier == null ? null : earlier.route(range.getId());
+          return known != null && known.range().equals(range)
+              ? known
+              : new Route(range, fileSet(range), links.apply(range.getReplicasList()));
+        };
+    this.ranges = state.ranges();
+    this.bins = new Index(state.ranges(RangeKind.BIN_RANGE).stream().map(route).toList());
+    this.suffixes = new Index(state.ranges(RangeKind.SUFFIX_RANGE).stream().map(route).toList());
+    this.byId = routes().collect(Collectors.toMap(r -> r.range().getId(), r -> r));
+    this.suffixEntries =
+        SuffixRuns.entriesIn(
+            suffixes.routes.stream()
+                .flatMap(r -> r.range().getFilesList().stream())
+                .mapToLong(FileRef::getBytes)
+                .sum());
+  }
+
+  private static long fileSet(Range range) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
+    range.getFilesList().forEach(file -> hasher.putBytes(file.getNameBytes().toByteArray()));
+    return hasher.hash().asLong();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // States share the list while no range changes.
+  boolean shows(CatalogState state) {
+    return ranges == state.ranges();
+  }
+
+  Index bins() {
+    return bins;
+  }
+
+  Index suffixes() {
+    return suffixes;
+  }
+
+  Stream<Route> routes() {
+    return Stream.concat(bins.routes.stream(), suffixes.routes.stream());
+  }
+
+  @Nullable Route route(int rangeId) {
+    return byId.get(rangeId);
+  }
+
+  /** An estimate, from the sizes of the files. */
+  long suffixEntries() {
+    return suffixEntries;
+  }
+}

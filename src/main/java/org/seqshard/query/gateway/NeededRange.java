@@ -1,0 +1,174 @@
+package org.seqshard.query.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.RangeRead;
+
+/** One range that a query needs, and how far the query has got with it. Not thread-safe. */
+final class NeededRange {
+  private static final long RETRY_GAP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Long enough to reconnect to a node that has just come back. */
+  private static final long REFUSED_NANOS = SECONDS.toNanos(1);
+
+  private static final long SILENT_NANOS = SECONDS.toNanos(5);
+
+  /** While some replicas are yet to be tried, as handshakes are limited. */
+  private static final long UNTRIED_NANOS = SECONDS.toNanos(20);
+
+  /** A longer gap between two looks is this node's own delay. */
+  private static final long LONGEST_LOOK_NANOS = MILLISECONDS.toNanos(50);
+
+  /** The refusal is what the replica last said, if it has the files but did not do the work. */
+  private record Failures(int count, long lastNanos, @Nullable SeqshardException refusal) {}
+
+  private final Route route;
+  private final RangeRead read;
+  private final List<Call> calls = new ArrayList<>(2);
+  private final Map<NodeLink, Failures> failures = new HashMap<>();
+  private boolean sendFiles;
+  private int partsTaken;
+  private boolean done;
+  private boolean stuck;
+  private long lookedNanos;
+  private long waitedNanos;
+  private long silentNanos;
+  private long refusedNanos;
+
+  NeededRange(Route route, RangeRead read) {
+    this.route = route;
+    this.read = read;
+  }
+
+  /** A range that needs no look-ups or candidates of its own. */
+  static NeededRange whole(Route route) {
+    return new NeededRange(route, route.read().build());
+  }
+
+  /** A range with its look-ups or candidates. */
+  static NeededRange of(Route route, ByteString items) {
+    return new NeededRange(route, route.read().setItems(items).build());
+  }
+
+  Route route() {
+    return route;
+  }
+
+  boolean done() {
+    return done;
+  }
+
+  int partsTaken() {
+    return partsTaken;
+  }
+
+  /** Whether no replica is answering at the moment. */
+  boolean stuck() {
+    return stuck && !done && (silentNanos > 0 || waitedNanos > SILENT_NANOS);
+  }
+
+  /** What is still to be read. */
+  RangeRead rest() {
+    if (partsTaken == 0 && !sendFiles) {
+      return read;
+    }
+    var rest = read.toBuilder().setSkipParts(partsTaken);
+    return (sendFiles ? rest.addAllFiles(route.range().getFilesList()) : rest).build();
+  }
+
+  void sendFilesFromNowOn() {
+    sendFiles = true;
+  }
+
+  void take(boolean last) {
+    partsTaken++;
+    done = last;
+    stuck = false;
+  }
+
+  void sentIn(Call call) {
+    calls.add(call);
+  }
+
+  /** The error is null unless the call failed for this range. */
+  void ended(Call call, @Nullable SeqshardException error, long now) {
+    if (calls.remove(call) && error != null && !call.relayed()) {
+      boolean answered = error.code() == ErrorCode.OVERLOADED || error.code() == ErrorCode.INTERNAL;
+      failures.put(
+          call.node(), new Failures(failures(call.node()) + 1, now, answered ? error : null));
+    }
+  }
+
+  /** What a replica last said, if one has the files and answers but does not do the work. */
+  Optional<SeqshardException> refusal() {
+    return failures.values().stream().flatMap(f -> Stream.ofNullable(f.refusal)).findFirst();
+  }
+
+  boolean wantsCall() {
+    for (Call call : calls) {
+      if (!call.overdue()) {
+        return false;
+      }
+    }
+    return !done;
+  }
+
+  /** Whether a call may go to this replica now. */
+  boolean mayTry(NodeLink replica, long now) {
+    Failures failed = failures.get(replica);
+    return callTo(replica) == null && (failed == null || now - failed.lastNanos > RETRY_GAP_NANOS);
+  }
+
+  int failures(NodeLink replica) {
+    Failures failed = failures.get(replica);
+    return failed == null ? 0 : failed.count;
+  }
+
+  /** Whether it is time to give up. To be asked regularly, as it also starts the wait. */
+  boolean lost(long now) {
+    boolean allFailed = true;
+    boolean allTried = true;
+    for (NodeLink replica : route.replicas()) {
+      Call call = callTo(replica);
+      boolean working = call != null && call.overNanos(RETRY_GAP_NANOS, now);
+      boolean failed = failures(replica) > 0 && !working;
+      if (!replica.suspect(now) && !failed) {
+        if (replica.connected()) {
+          stuck = false;
+          return false;
+        }
+        allTried = false;
+      }
+      allFailed &= failed;
+    }
+    long step = Math.min(now - lookedNanos, LONGEST_LOOK_NANOS);
+    waitedNanos = stuck ? waitedNanos + step : 0;
+    silentNanos = stuck && allTried ? silentNanos + step : 0;
+    refusedNanos = stuck && allFailed ? refusedNanos + step : 0;
+    lookedNanos = now;
+    stuck = true;
+    return refusedNanos > REFUSED_NANOS
+        || silentNanos > SILENT_NANOS
+        || waitedNanos > UNTRIED_NANOS;
+  }
+
+  private @Nullable Call callTo(NodeLink replica) {
+    for (Call call : calls) {
+      if (!call.relayed() && call.node().equals(replica)) {
+        return call;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,57 @@
+package org.seqshard.query.gateway;
+
+import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
+import java.util.List;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.query.shard.Conversation;
+import org.seqshard.query.shard.Replies;
+import org.seqshard.query.shard.Totals;
+import org.seqshard.wire.RangeRead;
+import org.seqshard.wire.RelayGrpc;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
+import org.seqshard.wire.ShardReply;
+import org.seqshard.wire.ShardRequest;
+
+/**
+ * An inner node of the merge tree. Its reply lists the ranges that it summed, and the gateway reads
+ * any others itself, so a relay that is stale, slow or dead costs only time.
+ */
+final class PartialSumService extends RelayGrpc.RelayImplBase {
+  private final Gateway gateway;
+
+  PartialSumService(Gateway gateway) {
+    this.gateway = gateway;
+  }
+
+  @Override
+  public StreamObserver<ShardAsk> gather(StreamObserver<ShardAnswer> answers) {
+    return new Conversation(
+        answers,
+        (request, replies) ->
+            replies.serve(Thread::startVirtualThread, () -> gather(request, replies)));
+  }
+
+  private ShardReply gather(ShardRequest request, Replies replies) {
+    Layout layout = gateway.currentLayout();
+    List<NeededRange> needs = new ArrayList<>();
+    for (RangeRead read : request.getRangesList()) {
+      Route route = layout.route(read.getRange());
+      if (route != null && route.fileSet() == read.getFileSet()) {
+        needs.add(new NeededRange(route, read));
+      }
+    }
+    var errand = new RangeWork(request.toBuilder().clearRanges().build(), needs);
+    var totals = new Totals(request.getScan().getScan());
+    try (RowSource rows = ScanRunner.rows(errand, gateway.direct(replies.cancellation()))) {
+      for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
+        totals.add(batch);
+      }
+    }
+    ShardReply.Builder reply = totals.answer();
+    needs.forEach(need -> reply.addRanges(need.route().range().getId()));
+    return reply.build();
+  }
+}

@@ -1,0 +1,23 @@
+package org.seqshard.query.gateway;
+
+import java.util.List;
+import org.seqshard.wire.ShardRequest;
+
+/**
+ * One kind of work for a set of ranges.
+ *
+ * @param work the request without its ranges
+ */
+record RangeWork(ShardRequest work, List<NeededRange> needs) {
+  /** Leaves out the ranges that have no files, and so nothing to read. */
+  static RangeWork of(ShardRequest.Builder work, List<NeededRange> needs, double cpuNanos) {
+    return new RangeWork(
+        work.setRangeNanos((long) (cpuNanos / Math.max(1, needs.size()))).build(),
+        needs.stream().filter(need -> need.route().range().getFilesCount() > 0).toList());
+  }
+
+  /** Whether ranges answer in parts, at the pace of the client. */
+  boolean streams() {
+    return work.hasScan() && !work.getScan().getCombine();
+  }
+}

@@ -1,0 +1,182 @@
+package org.seqshard.query.gateway;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.match.MarksUse;
+import org.seqshard.query.shard.CandidateCodec;
+import org.seqshard.query.shard.RowCodec;
+import org.seqshard.wire.Field;
+import org.seqshard.wire.Scan;
+import org.seqshard.wire.ScanWork;
+import org.seqshard.wire.ShardReply;
+import org.seqshard.wire.ShardRequest;
+
+/**
+ * Runs one request's worth of a scan: the seek, if any, and then the bin ranges. Rows come as the
+ * shards give them: samples and motifs by number, and groups partial.
+ */
+final class ScanRunner {
+  /** A scan grouped only by these has few enough groups for a shard to send in one reply. */
+  private static final Set<Field> SMALL_KEYS =
+      Set.of(Field.SAMPLE, Field.MOTIF, Field.STRAND, Field.MISMATCHES, Field.TRACK, Field.FAMILY);
+
+  // Guesses that decide the lane, the spread and when to hedge; a factor of two does no harm.
+  private static final double CANDIDATE_NANOS = 300;
+  private static final double CANDIDATE_SAMPLE_NANOS = 0.1;
+  private static final double REGION_NANOS = 20;
+  private static final double LIST_NANOS = 200;
+  private static final double ROW_NANOS = 100;
+
+  private final Layout layout;
+  private final Dataset dataset;
+  private final int stride;
+  private final Search search;
+  private final Scatter.Context context;
+  private final DoubleConsumer charge;
+
+  ScanRunner(
+      Layout layout,
+      Dataset dataset,
+      int stride,
+      Search search,
+      Scatter.Context context,
+      DoubleConsumer charge) {
+    this.charge = charge;
+    this.layout = layout;
+    this.dataset = dataset;
+    this.stride = stride;
+    this.search = search;
+    this.context = context;
+  }
+
+  RowSource regions(Scan scan) {
+    double regions =
+        scan.getTracksList().stream().mapToLong(t -> dataset.track(t.getTrack()).regions()).sum();
+    List<NeededRange> needs = routes(scan).stream().map(NeededRange::whole).toList();
+    double share = (double) needs.size() / layout.bins().routes().size();
+    double nanos = REGION_NANOS * regions * share;
+    if (scan.hasFamilies()) {
+      double lists = (double) scan.getFamilies().getKeysCount() * dataset.samples().size();
+      nanos = Math.min(nanos, LIST_NANOS * lists);
+    }
+    return read(scan, false, needs, nanos);
+  }
+
+  RowSource matchesByScan(Scan scan, SearchPlan plan) {
+    return read(
+        scan, true, routes(scan).stream().map(NeededRange::whole).toList(), plan.scanNanos());
+  }
+
+  /** Nothing if the seek finds more candidates than the plan allows. */
+  Optional<RowSource> matchesBySeek(Scan scan, SearchPlan plan) {
+    double each = CANDIDATE_NANOS + CANDIDATE_SAMPLE_NANOS * dataset.samples().size();
+    return seek(plan).map(found -> read(scan, false, byBinRange(found), each * found.length));
+  }
+
+  SearchPlan plan(Scan scan) {
+    double covered = 1;
+    for (String track : MarksUse.requiredTracks(scan)) {
+      covered = Math.min(covered, dataset.track(track).mostCovered());
+    }
+    return new SearchPlan(scan.getLeft().getMatches(), covered, layout, stride, search);
+  }
+
+  /** The bin ranges that can hold rows of the scan. */
+  List<Route> routes(Scan scan) {
+    Layout.Index bins = layout.bins();
+    return scan.hasFamilies()
+        ? scan.getFamilies().getKeysList().stream()
+            .map(bins::lastWith)
+            .distinct()
+            .map(bins.routes()::get)
+            .toList()
+        : bins.routes();
+  }
+
+  /** The candidates, sorted and distinct, unless there are so many that a scan is better. */
+  private Optional<long[]> seek(SearchPlan plan) {
+    charge.accept(plan.seekNanos());
+    var found = new LongArrayList();
+    try (var scatter = new Scatter(plan.seek(), context)) {
+      for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
+        CandidateCodec.unpack(reply.getCandidates(), found);
+        if (reply.getOverflow() || found.size() > plan.maxCandidates()) {
+          return Optional.empty();
+        }
+      }
+    }
+    long[] sorted = found.buffer;
+    Arrays.sort(sorted, 0, found.size());
+    int distinct = 0;
+    for (int i = 0; i < found.size(); i++) {
+      if (distinct == 0 || sorted[i] != sorted[distinct - 1]) {
+        sorted[distinct++] = sorted[i];
+      }
+    }
+    return Optional.of(Arrays.copyOf(sorted, distinct));
+  }
+
+  private List<NeededRange> byBinRange(long[] candidates) {
+    Layout.Index bins = layout.bins();
+    List<NeededRange> needs = new ArrayList<>();
+    for (int from = 0, to = 0; from < candidates.length; from = to) {
+      Route route = bins.routes().get(bins.lastWith(Candidate.key(candidates[from])));
+      long endKey = route.range().getHigh().getKey();
+      while (to < candidates.length && Candidate.key(candidates[to]) < endKey) {
+        to++;
+      }
+      needs.add(NeededRange.of(route, CandidateCodec.pack(candidates, from, to)));
+    }
+    return needs;
+  }
+
+  private RowSource read(Scan scan, boolean allText, List<NeededRange> needs, double cpuNanos) {
+    charge.accept(cpuNanos);
+    boolean combine =
+        scan.getMeasuresCount() > 0
+            && scan.getOutputsList().stream().allMatch(key -> SMALL_KEYS.contains(key.getField()));
+    var work = ScanWork.newBuilder().setScan(scan).setAllText(allText).setCombine(combine);
+    RangeWork errand = RangeWork.of(ShardRequest.newBuilder().setScan(work), needs, cpuNanos);
+    if (errand.streams() && needs.size() > 1) {
+      // Once rows have gone to the client, a missing range can only break the transfer.
+      Scatter.rollCall(needs.stream().map(NeededRange::route).toList(), context);
+    }
+    RowSource rows = rows(errand, context);
+    return combine ? rows : rows.map(this::charged);
+  }
+
+  private RowBatch charged(RowBatch batch) {
+    charge.accept(ROW_NANOS * batch.rows());
+    return batch;
+  }
+
+  static RowSource rows(RangeWork errand, Scatter.Context context) {
+    var scatter = new Scatter(errand, context);
+    return new RowSource() {
+      @Override
+      public @Nullable RowBatch next() {
+        for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
+          if (reply.getRows().getRows() > 0) {
+            return RowCodec.unpack(reply.getRows());
+          }
+        }
+        return null;
+      }
+
+      @Override
+      public void close() {
+        scatter.close();
+      }
+    };
+  }
+}

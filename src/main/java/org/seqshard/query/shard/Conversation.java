@@ -1,0 +1,63 @@
+package org.seqshard.query.shard;
+
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
+import org.seqshard.wire.ShardRequest;
+
+/** The answering end of the one stream that carries all of a gateway's calls to this node. */
+public final class Conversation implements StreamObserver<ShardAsk> {
+  private final StreamObserver<ShardAnswer> out;
+  private final BiConsumer<ShardRequest, Replies> handler;
+  private final Map<Long, Replies> open = new ConcurrentHashMap<>();
+
+  /** The handler is called on a network thread, and must not block. */
+  public Conversation(StreamObserver<ShardAnswer> out, BiConsumer<ShardRequest, Replies> handler) {
+    this.out = out;
+    this.handler = handler;
+  }
+
+  @Override
+  public void onNext(ShardAsk ask) {
+    if (ask.getCall() == 0) {
+      send(ShardAnswer.getDefaultInstance());
+      return;
+    }
+    if (ask.hasRequest()) {
+      var replies = new Replies(ask.getCall(), this::send);
+      open.put(ask.getCall(), replies);
+      handler.accept(ask.getRequest(), replies);
+      return;
+    }
+    Replies replies = open.get(ask.getCall());
+    if (replies != null && ask.getCancel()) {
+      replies.cancel();
+    } else if (replies != null) {
+      replies.makeRoom();
+    }
+  }
+
+  private synchronized void send(ShardAnswer answer) {
+    if (answer.getEnd()) {
+      open.remove(answer.getCall());
+    }
+    try {
+      out.onNext(answer);
+    } catch (StatusRuntimeException gatewayGone) {
+      onError(gatewayGone);
+    }
+  }
+
+  @Override
+  public void onError(Throwable error) {
+    open.values().forEach(Replies::cancel);
+  }
+
+  /** A gateway never ends its side; the stream lasts as long as the connection. */
+  @Override
+  public void onCompleted() {}
+}

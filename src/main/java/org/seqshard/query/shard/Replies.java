@@ -1,0 +1,86 @@
+package org.seqshard.query.shard;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardReply;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One call's way back to its gateway, for a thread that may wait while the gateway is not reading.
+ */
+public final class Replies {
+  private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
+
+  /** The batches of rows that may be on their way, or unread at the gateway. */
+  private static final int WINDOW = 4;
+
+  private final long call;
+  private final Consumer<ShardAnswer> out;
+  private final Cancellation cancellation = new Cancellation();
+  private final Semaphore room = new Semaphore(WINDOW);
+
+  Replies(long call, Consumer<ShardAnswer> out) {
+    this.call = call;
+    this.out = out;
+  }
+
+  public Cancellation cancellation() {
+    return cancellation;
+  }
+
+  /** Runs the work on another thread, and ends the call with the reply that it returns. */
+  public void serve(Executor executor, Supplier<ShardReply> work) {
+    try {
+      executor.execute(() -> finish(work));
+    } catch (RejectedExecutionException _) {
+      fail(ErrorCode.OVERLOADED, "The nodes are busy. Try again soon.");
+    }
+  }
+
+  private void finish(Supplier<ShardReply> work) {
+    try {
+      cancellation.check();
+      out.accept(answer().setReply(work.get()).setEnd(true).build());
+    } catch (SeqshardException e) {
+      fail(e.code(), e.getMessage());
+    } catch (RuntimeException | Error e) {
+      // Reading a mapped file that was cut short throws an Error, and another replica can answer.
+      LOG.error("A read failed", e);
+      fail(ErrorCode.INTERNAL, "A node failed to read a range: " + e);
+    }
+  }
+
+  private void fail(ErrorCode code, String message) {
+    out.accept(answer().setErrorCode(code.name()).setErrorMessage(message).setEnd(true).build());
+  }
+
+  private ShardAnswer.Builder answer() {
+    return ShardAnswer.newBuilder().setCall(call);
+  }
+
+  /** Sends a reply that is not the last. One with rows waits for room first. */
+  public void send(ShardReply reply) {
+    if (reply.hasRows()) {
+      room.acquireUninterruptibly();
+      cancellation.check();
+    }
+    out.accept(answer().setReply(reply).build());
+  }
+
+  void makeRoom() {
+    room.release();
+  }
+
+  void cancel() {
+    cancellation.cancel(ErrorCode.CANCELLED, "The gateway no longer waits.");
+    room.release();
+  }
+}

@@ -1,0 +1,152 @@
+package org.seqshard.query.shard;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.grpc.stub.StreamObserver;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
+import org.seqshard.wire.ShardGrpc;
+import org.seqshard.wire.ShardReply;
+import org.seqshard.wire.ShardRequest;
+
+/** Answers gateways from this node's files. */
+public final class ShardService extends ShardGrpc.ShardImplBase implements AutoCloseable {
+  /** Requests past this are refused, and their gateways try another replica. */
+  private static final int MAX_REQUESTS = 256;
+
+  /** A request expected to take longer than this takes turns with others like it. */
+  public static final long HEAVY_NANOS = 4_000_000;
+
+  /** A listing keeps its thread while its client stalls, so listings may take only half of them. */
+  private final Semaphore streams = new Semaphore(MAX_REQUESTS / 2);
+
+  private final OpenRanges ranges;
+  private final HeavyLane heavyLane = new HeavyLane();
+  private final Map<Integer, LongAdder> busyNanos = new ConcurrentHashMap<>();
+
+  /** Platform threads, which the system preempts: a long read cannot hold up a short one. */
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          MAX_REQUESTS,
+          30,
+          SECONDS,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("shard-", 0).factory());
+
+  public ShardService(FileStore store) {
+    this.ranges = new OpenRanges(store);
+  }
+
+  /** The time spent so far on seeks and counts, by range id. */
+  public Map<Integer, Long> busyNanos() {
+    Map<Integer, Long> sums = new HashMap<>();
+    busyNanos.forEach((range, nanos) -> sums.put(range, nanos.sum()));
+    return sums;
+  }
+
+  @Override
+  public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
+    return new Conversation(
+        answers, (request, replies) -> replies.serve(threads, () -> read(request, replies)));
+  }
+
+  private ShardReply read(ShardRequest request, Replies replies) {
+    Foreground.seen();
+    var leftOut = ShardReply.newBuilder();
+    List<Target> targets = ranges.open(request.getRangesList(), leftOut);
+    if (targets.size() < request.getRangesCount()) {
+      replies.send(leftOut.build());
+    }
+    if (targets.isEmpty()) {
+      return ShardReply.getDefaultInstance();
+    }
+    try {
+      if (request.hasScan() && !request.getScan().getCombine()) {
+        stream(request, targets, replies);
+        return ShardReply.getDefaultInstance();
+      }
+      ShardReply.Builder reply = answer(request, targets, replies);
+      targets.forEach(target -> reply.addRanges(target.read().getRange()));
+      return reply.build();
+    } catch (RuntimeException | Error e) {
+      // A damaged file must be opened again once it has been replaced.
+      ranges.requireIntact(targets);
+      throw e;
+    }
+  }
+
+  private void stream(ShardRequest request, List<Target> targets, Replies replies) {
+    var scanner = new BinScanner(request.getScan(), replies.cancellation());
+    if (!streams.tryAcquire()) {
+      throw new SeqshardException(
+          ErrorCode.OVERLOADED, "Too many listings are running. Try again soon.");
+    }
+    try {
+      for (Target target : targets) {
+        var parts = new PartStream(target, ranges, replies);
+        scanner.scan(List.of(target), parts);
+        parts.finish();
+      }
+    } finally {
+      streams.release();
+    }
+  }
+
+  private ShardReply.Builder answer(ShardRequest request, List<Target> targets, Replies replies) {
+    return switch (request.getWorkCase()) {
+      case SEEK -> {
+        var seeker = new Seeker(request.getSeek(), targets.size(), replies.cancellation());
+        run(request, targets, seeker::seek);
+        yield seeker.answer();
+      }
+      case SCAN -> {
+        var scanner = new BinScanner(request.getScan(), replies.cancellation());
+        var totals = new Totals(request.getScan().getScan());
+        run(request, targets, some -> scanner.scan(some, totals::add));
+        yield totals.answer();
+      }
+      case LOCATE ->
+          ShardReply.newBuilder()
+              .setRows(RowCodec.pack(Locator.locate(request.getLocate(), targets)));
+      case WORK_NOT_SET -> ShardReply.newBuilder();
+    };
+  }
+
+  private void run(ShardRequest request, List<Target> targets, Consumer<List<Target>> work) {
+    if (request.getRangeNanos() * targets.size() > HEAVY_NANOS) {
+      heavyLane.runEach(targets, target -> timed(List.of(target), work));
+    } else {
+      timed(targets, work);
+    }
+  }
+
+  private void timed(List<Target> targets, Consumer<List<Target>> work) {
+    long start = System.nanoTime();
+    work.accept(targets);
+    long share = (System.nanoTime() - start) / targets.size();
+    for (Target target : targets) {
+      busyNanos.computeIfAbsent(target.read().getRange(), _ -> new LongAdder()).add(share);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    heavyLane.close();
+  }
+}

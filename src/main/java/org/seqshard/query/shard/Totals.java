@@ -1,0 +1,40 @@
+package org.seqshard.query.shard;
+
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.columns.GroupTotals;
+import org.seqshard.common.columns.RowBatch;
+import org.seqshard.wire.Scan;
+import org.seqshard.wire.ShardReply;
+
+/** The groups of a scan from several ranges, summed into one reply. Thread-safe. */
+public final class Totals {
+  private final GroupTotals groups;
+
+  /** The first batch, until a second comes. Alone it needs no summing. */
+  private @Nullable RowBatch only;
+
+  private boolean started;
+
+  public Totals(Scan scan) {
+    this.groups = new GroupTotals(scan.getOutputsCount(), scan.getMeasuresCount());
+  }
+
+  public synchronized void add(RowBatch batch) {
+    if (!started) {
+      started = true;
+      only = batch;
+      return;
+    }
+    if (only != null) {
+      groups.add(only);
+      only = null;
+    }
+    groups.add(batch);
+  }
+
+  public synchronized ShardReply.Builder answer() {
+    RowBatch all = only != null ? only : groups.rows(Integer.MAX_VALUE).next();
+    var reply = ShardReply.newBuilder();
+    return all == null ? reply : reply.setRows(RowCodec.pack(all));
+  }
+}

@@ -1,0 +1,117 @@
+package org.seqshard.query.sql;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.columns.Result;
+import org.seqshard.common.engine.LocusEngine;
+import org.seqshard.query.sql.run.Execution;
+import org.seqshard.query.sql.shape.Shape;
+
+/** Plans and runs queries. Thread-safe; a process has one, because it keeps the compiled plans. */
+public final class Sql {
+  /** How much of a query is left to the engine. */
+  public enum Mode {
+    /** All that a scan can do. */
+    CLUSTER,
+    /** Only the motifs, their mismatch bound and their PAM. */
+    REFERENCE
+  }
+
+  /** A plan weighs its text and this much more, so the cache holds at most 1,000. */
+  private static final int PLAN_WEIGHT = 2000;
+
+  private static final String CENSUS =
+      "SELECT sample, count(*) AS hits FROM matches WHERE motif = 'A' AND mismatches <= 2"
+          + " AND inside(locus, 'b')%s GROUP BY sample%s";
+
+  private static final List<String> USUAL_QUERIES =
+      List.of(
+          CENSUS.formatted("", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c')", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c', 'd')", ""),
+          CENSUS.formatted(" AND tagged(sample, 'c', 'd')", " ORDER BY sample"),
+          "SELECT s.sample, count(m.motif) AS hits FROM samples s LEFT JOIN matches m"
+              + " ON m.sample = s.sample AND m.motif IN ('A') GROUP BY s.sample ORDER BY hits DESC");
+
+  private final Mode mode;
+  private final MemoryBudget budget;
+  private final Cache<Shape.Form, LazyPlan> plans =
+      Caffeine.newBuilder()
+          .maximumWeight(1000L * PLAN_WEIGHT)
+          .<Shape.Form, LazyPlan>weigher((form, _) -> PLAN_WEIGHT + form.text().length())
+          .executor(Runnable::run)
+          .build();
+
+  /** Planned outside the cache's locks, where a slow shape would hold up others. */
+  private final class LazyPlan {
+    private @Nullable Plan plan;
+
+    synchronized Plan get(Shape shape) {
+      if (plan == null) {
+        plan = Plan.of(shape, mode == Mode.CLUSTER);
+      }
+      return plan;
+    }
+  }
+
+  public Sql(Mode mode) {
+    this(mode, MemoryBudget.OF_HEAP);
+  }
+
+  Sql(Mode mode, MemoryBudget budget) {
+    this.mode = mode;
+    this.budget = budget;
+  }
+
+  /** May wait for the engine. Mistakes in the query are thrown from here, before any row. */
+  public Result run(Query query, LocusEngine engine, Cancellation cancellation) {
+    if (query.text().length() > Query.MAX_CHARS || query.motifs().size() > Query.MAX_MOTIFS) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "A query may have %,d characters, and a list of %,d motifs."
+              .formatted(Query.MAX_CHARS, Query.MAX_MOTIFS));
+    }
+    Shape shape = Shape.of(query.text());
+    Plan plan = plan(shape);
+    List<List<String>> motifRows =
+        Lists.transform(query.motifs(), motif -> List.of(motif.name(), motif.letters()));
+    var execution =
+        new Execution(shape.values(), plan.feeds(), motifRows, engine, cancellation, budget);
+    return new Result(
+        plan.headings(), new Answer(execution, () -> plan.open(execution, shape.source())));
+  }
+
+  /** Loads Calcite and plans the usual queries, so that the first user does not wait for it. */
+  public void warmUp() {
+    USUAL_QUERIES.forEach(query -> plan(Shape.of(query)));
+  }
+
+  Plan plan(Shape shape) {
+    try {
+      return plans.get(shape.form(), _ -> new LazyPlan()).get(shape);
+    } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      for (Throwable link : Throwables.getCausalChain(e)) {
+        if (link instanceof SeqshardException known) {
+          throw known;
+        }
+      }
+      Throwable cause = Throwables.getRootCause(e);
+      String detail = cause.toString().lines().findFirst().orElse("");
+      throw cause instanceof StackOverflowError || detail.contains("64 KB")
+          ? new SeqshardException(
+              ErrorCode.TOO_LARGE, "An expression is too long. Put many values in one IN list.")
+          : new SeqshardException(
+              ErrorCode.BAD_QUERY,
+              "This query cannot be planned; write it another way. (" + detail + ")",
+              e);
+    }
+  }
+}

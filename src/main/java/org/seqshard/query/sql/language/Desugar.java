@@ -1,0 +1,212 @@
+package org.seqshard.query.sql.language;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.linq4j.Ord;
+import org.apache.calcite.sql.SqlBasicCall;
+import org.apache.calcite.sql.SqlBasicTypeNameSpec;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.shape.Shape;
+
+/** Turns the holes of a shape, and our own spellings, into calls that Calcite can validate. */
+final class Desugar extends SqlShuttle {
+  private static final Map<String, SqlOperator> PAMS =
+      Map.of("pam", Functions.PAM3, "pam5", Functions.PAM5);
+  private static final Set<String> STRAND_WORDS = Set.of("same", "opposite");
+
+  private final List<Shape.Hole> holes;
+
+  /** A query that calls a column of its own "pam" means that one. */
+  private final Set<String> aliases = new HashSet<>();
+
+  private Desugar(List<Shape.Hole> holes) {
+    this.holes = holes;
+  }
+
+  static SqlNode of(SqlNode query, List<Shape.Hole> holes) {
+    var desugar = new Desugar(holes);
+    desugar.findAliases(query);
+    return Objects.requireNonNull(query.accept(desugar));
+  }
+
+  private void findAliases(@Nullable SqlNode node) {
+    if (node instanceof SqlWithItem item && item.columnList != null) {
+      item.columnList.forEach(name -> aliases.add(name.toString()));
+    }
+    if (node instanceof SqlCall call) {
+      if (call.getKind() == SqlKind.AS) {
+        call.getOperandList().stream().skip(1).forEach(name -> aliases.add(name.toString()));
+      }
+      call.getOperandList().forEach(this::findAliases);
+    } else if (node instanceof SqlNodeList list) {
+      list.forEach(this::findAliases);
+    }
+  }
+
+  @Override
+  public SqlNode visit(SqlDynamicParam parameter) {
+    Shape.Hole hole = holes.get(parameter.getIndex());
+    SqlParserPos position = parameter.getParserPosition();
+    SqlOperator slot =
+        switch (hole.kind()) {
+          case TEXT, TEXTS -> Functions.TEXT_SLOT;
+          case INTEGER, INTEGERS -> Functions.INTEGER_SLOT;
+        };
+    return slot.createCall(position, SqlLiteral.createExactNumeric("" + hole.slot(), position));
+  }
+
+  /** Calcite's decimals have 19 digits in all, which {@code 100.0 * a / b} soon overflows. */
+  @Override
+  public SqlNode visit(SqlLiteral literal) {
+    return literal instanceof SqlNumericLiteral number && number.isExact() && !number.isInteger()
+        ? real(number)
+        : literal;
+  }
+
+  private static SqlNode real(SqlNumericLiteral number) {
+    return SqlLiteral.createApproxNumeric(number.toValue(), number.getParserPosition());
+  }
+
+  /** Calcite cannot hold integers and doubles in one column of VALUES. */
+  private static void widenMixedColumns(SqlCall values) {
+    Set<Integer> reals = new HashSet<>();
+    for (SqlNode row : values.getOperandList()) {
+      for (Ord<SqlNode> cell : Ord.zip(((SqlCall) row).getOperandList())) {
+        if (cell.e instanceof SqlNumericLiteral number && !number.isExact()) {
+          reals.add(cell.i);
+        }
+      }
+    }
+    for (SqlNode row : values.getOperandList()) {
+      for (Ord<SqlNode> cell : Ord.zip(((SqlCall) row).getOperandList())) {
+        if (cell.e instanceof SqlNumericLiteral number && reals.contains(cell.i)) {
+          ((SqlCall) row).setOperand(cell.i, real(number));
+        }
+      }
+    }
+  }
+
+  @Override
+  public @Nullable SqlNode visit(SqlCall parsed) {
+    SqlCall call = (SqlCall) Objects.requireNonNull(super.visit(parsed));
+    if (!(call instanceof SqlBasicCall)) {
+      return call;
+    }
+    SqlParserPos position = call.getParserPosition();
+    if (call.isA(Set.of(SqlKind.IN, SqlKind.NOT_IN)) && isLiftedList(parsed.operand(1))) {
+      SqlNode in =
+          Functions.IN_SET.createCall(
+              position, call.operand(0), call.<SqlNodeList>operand(1).getFirst());
+      return call.getKind() == SqlKind.IN ? in : SqlStdOperatorTable.NOT.createCall(position, in);
+    }
+    if (call.getKind() == SqlKind.EQUALS && call.operand(0) instanceof SqlIdentifier column) {
+      SqlOperator pam = PAMS.get(column.names.getLast());
+      if (pam != null && !aliases.contains(column.names.getLast())) {
+        return pam.createCall(position, sibling(column, "sequence"), call.operand(1));
+      }
+    }
+    if (call.getKind() == SqlKind.VALUES) {
+      widenMixedColumns(call);
+    }
+    if (call.getOperator().equals(SqlStdOperatorTable.CAST)) {
+      return cast(call.operand(0), call.operand(1), position);
+    }
+    // A shape spells x::t as x[NULL::t].
+    if (call.getKind() == SqlKind.ITEM
+        && call.operand(1) instanceof SqlCall subscript
+        && subscript.getOperator().getName().equals("::")) {
+      return cast(call.operand(0), subscript.operand(1), position);
+    }
+    SqlOperator operator = Operators.resolve(call.getOperator());
+    return LocusCall.relatesLoci(operator) ? withStrands(operator, call) : call;
+  }
+
+  /**
+   * Calcite's DECIMAL cuts digits off, all of them if no scale is given, and a comparison forgets
+   * the length of a VARCHAR. So those become a double and plain text, rounded or cut.
+   */
+  private static SqlNode cast(SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
+    int precision =
+        type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getPrecision() : -1;
+    int scale = type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getScale() : -1;
+    SqlNode size = SqlLiteral.createExactNumeric("" + precision, position);
+    SqlNode decimals = SqlLiteral.createExactNumeric("" + Math.max(0, scale), position);
+    return switch (type.getTypeName().toString().toLowerCase(Locale.ROOT)) {
+      case "decimal" -> {
+        SqlNode real = cast(value, SqlTypeName.DOUBLE, position);
+        yield precision < 0 ? real : SqlStdOperatorTable.ROUND.createCall(position, real, decimals);
+      }
+      case "varchar", "text" -> {
+        SqlNode text = cast(value, SqlTypeName.VARCHAR, position);
+        yield precision < 0 ? text : SqlLibraryOperators.LEFT.createCall(position, text, size);
+      }
+      default -> SqlStdOperatorTable.CAST.createCall(position, value, type);
+    };
+  }
+
+  private static SqlNode cast(SqlNode value, SqlTypeName type, SqlParserPos position) {
+    return SqlStdOperatorTable.CAST.createCall(
+        position, value, new SqlDataTypeSpec(new SqlBasicTypeNameSpec(type, position), position));
+  }
+
+  private boolean isLiftedList(SqlNode operand) {
+    return operand instanceof SqlNodeList list
+        && list.getFirst() instanceof SqlDynamicParam parameter
+        && Set.of(Shape.Kind.TEXTS, Shape.Kind.INTEGERS)
+            .contains(holes.get(parameter.getIndex()).kind());
+  }
+
+  /** A locus has no strand, so a stranded call reads the strand column beside each locus. */
+  private static SqlCall withStrands(SqlOperator operator, SqlCall call) {
+    List<SqlNode> operands = new ArrayList<>(call.getOperandList());
+    int plain = LocusCall.plainOperands(operator);
+    if (operands.size() > plain) {
+      if (operands.size() > plain + 1
+          || !(operands.getLast() instanceof SqlCharStringLiteral word
+              && STRAND_WORDS.contains(word.getValueAs(String.class)))) {
+        throw new Mistake(operands.getLast(), "Only 'same' or 'opposite' can stand here.");
+      }
+      if (!isLocusColumn(call.operand(0))) {
+        throw new Mistake(
+            call.operand(0),
+            "Comparing strands needs a column named locus beside one named strand.");
+      }
+      for (SqlNode locus : call.getOperandList().subList(0, 2)) {
+        if (isLocusColumn(locus)) {
+          operands.add(sibling((SqlIdentifier) locus, "strand"));
+        }
+      }
+    }
+    return operator.createCall(call.getParserPosition(), operands);
+  }
+
+  private static boolean isLocusColumn(SqlNode node) {
+    return node instanceof SqlIdentifier column && column.names.getLast().equals("locus");
+  }
+
+  private static SqlIdentifier sibling(SqlIdentifier column, String name) {
+    return column.setName(column.names.size() - 1, name);
+  }
+}

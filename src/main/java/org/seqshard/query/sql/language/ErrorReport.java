@@ -1,0 +1,124 @@
+package org.seqshard.query.sql.language;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.Suggestion;
+import org.seqshard.query.sql.shape.Shape;
+
+/** Rewords Calcite's complaints about a shape, and points them at the query as it was typed. */
+record ErrorReport(Shape shape, RelOptCluster cluster) {
+  private static final Pattern UNKNOWN =
+      Pattern.compile(
+          "(Column|Object|Table|Unknown identifier) '(.*?)'( not found.*)?", Pattern.DOTALL);
+  private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+  private static final Pattern ALIAS = Pattern.compile("(?i)\\b(?:as|with) (\\w+)");
+  private static final Pattern SLOT = Pattern.compile("`?\\$(text|integer)`?\\(\\d+\\)");
+
+  SeqshardException of(Mistake mistake) {
+    SqlParserPos at = mistake.position();
+    return error(offset(at.getLineNum(), at.getColumnNum()), mistake.code(), mistake.getMessage());
+  }
+
+  SeqshardException of(SqlParseException e) {
+    if (e.getCause() instanceof StackOverflowError overflow) {
+      throw overflow;
+    }
+    String text = shape.form().text();
+    String message = Objects.requireNonNullElse(e.getMessage(), "").lines().findFirst().orElse("");
+    SqlParserPos at = e.getPos();
+    int offset = at == null ? 0 : offset(at.getLineNum(), at.getColumnNum());
+    Matcher token = TOKEN.matcher(text);
+    if (message.startsWith("Encountered \"<EOF>") || !token.find(offset)) {
+      return error(text.length(), ErrorCode.BAD_QUERY, "The query ends too early.");
+    }
+    if (message.startsWith("Non-query")) {
+      message = "A query starts with SELECT, WITH or EXPLAIN";
+    } else if (message.startsWith("Encountered")
+        || message.startsWith("Incorrect")
+        || message.startsWith("Lexical")) {
+      message =
+          "The syntax goes wrong at "
+              + (token.group().equals("?") ? "this value" : "\"" + token.group() + "\"");
+    }
+    return error(offset, ErrorCode.BAD_QUERY, message + ".");
+  }
+
+  SeqshardException of(CalciteContextException e) {
+    String message =
+        Objects.requireNonNullElse(Objects.requireNonNullElse(e.getCause(), e).getMessage(), "");
+    Matcher unknown = UNKNOWN.matcher(message);
+    return error(
+        offset(e.getPosLine(), e.getPosColumn()),
+        ErrorCode.BAD_QUERY,
+        unknown.matches()
+            ? unknownName(unknown.group(1), unknown.group(2))
+            : SLOT.matcher(message).replaceAll("...") + (message.endsWith(".") ? "" : "."));
+  }
+
+  private String unknownName(String kind, String name) {
+    Map<String, RelNode> tables = Tables.leaves(cluster);
+    if (kind.equals("Object")) {
+      return "There is no table \"%s\".%s".formatted(name, suggest(name, tables.keySet()));
+    }
+    if (kind.equals("Table")) {
+      return "No table in FROM is called \"%s\".".formatted(name);
+    }
+    Set<String> columns = new TreeSet<>();
+    String text = shape.form().text().toLowerCase(Locale.ROOT);
+    tables.forEach(
+        (table, leaf) ->
+            columns.addAll(text.contains(table) ? leaf.getRowType().getFieldNames() : List.of()));
+    if (columns.contains(name)) {
+      return "The column \"%s\" is not in the table that is read here.".formatted(name);
+    }
+    String hint;
+    if (text.contains("\"" + name.toLowerCase(Locale.ROOT) + "\"")) {
+      hint = " Double quotes hold a name, in its exact case. Text takes single quotes.";
+    } else {
+      hint =
+          name.matches("pam5?")
+              ? " A PAM is only a condition: " + name + " = 'NGG'."
+              : suggest(name, columns);
+    }
+    return "There is no column \"%s\".%s".formatted(name, hint);
+  }
+
+  /** Suggests one of the names, or one that the query itself gives. */
+  private String suggest(String name, Collection<String> names) {
+    Set<String> known = new TreeSet<>(names);
+    ALIAS
+        .matcher(shape.form().text())
+        .results()
+        .forEach(alias -> known.add(alias.group(1).toLowerCase(Locale.ROOT)));
+    known.remove(name);
+    return Suggestion.didYouMean(name, known);
+  }
+
+  /** A shape has more than one line only if some quoted text in it has. */
+  private int offset(int line, int column) {
+    String text = shape.form().text();
+    int lineStart = 0;
+    for (int passed = 1; passed < line; passed++) {
+      lineStart = text.indexOf('\n', lineStart) + 1;
+    }
+    return Math.clamp(lineStart + column - 1L, 0, text.length());
+  }
+
+  private SeqshardException error(int offset, ErrorCode code, String message) {
+    return shape.source().errorInShape(offset, code, message);
+  }
+}

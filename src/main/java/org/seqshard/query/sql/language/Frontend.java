@@ -1,0 +1,136 @@
+package org.seqshard.query.sql.language;
+
+import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.plan.ConventionTraitDef;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.volcano.VolcanoPlanner;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.columns.ColumnType;
+import org.seqshard.common.columns.Heading;
+import org.seqshard.query.sql.scan.Types;
+import org.seqshard.query.sql.shape.Shape;
+
+/** Parses and validates a shape, and converts it to operators. */
+public final class Frontend {
+  private static final String EXPLAIN = "explain ";
+
+  /** Babel's parser, unlike the core one, takes {@code matches} and most keywords as names. */
+  private static final SqlParser.Config PARSER =
+      SqlParser.config()
+          .withParserFactory(SqlBabelParserImpl.FACTORY)
+          .withUnquotedCasing(Casing.TO_LOWER)
+          .withConformance(new Dialect());
+
+  private Frontend() {}
+
+  public static Statement analyze(Shape shape) {
+    String text = shape.form().text();
+    // Blanked rather than parsed: the standard's spelling is EXPLAIN PLAN FOR.
+    boolean explain = text.stripLeading().regionMatches(true, 0, EXPLAIN, 0, EXPLAIN.length());
+    int from = explain ? text.length() - text.stripLeading().length() + EXPLAIN.length() : 0;
+    RelOptCluster cluster = newCluster();
+    var errors = new ErrorReport(shape, cluster);
+    try {
+      SqlNode parsed =
+          SqlParser.create(" ".repeat(from) + text.substring(from), PARSER).parseStmt();
+      AllowList.check(parsed);
+      CalciteCatalogReader tables = Tables.reader(cluster);
+      var validator = new Validator(tables);
+      SqlNode query = validator.validate(Desugar.of(parsed, shape.form().holes()));
+      var converter = new Converter(validator, tables, cluster);
+      RelRoot root = converter.convertQuery(query, false, true);
+      return new Statement(explain, root.project(), converter.selects(), headings(root, query));
+    } catch (SqlParseException e) {
+      throw errors.of(e);
+    } catch (CalciteContextException e) {
+      throw errors.of(e);
+    } catch (Mistake e) {
+      throw errors.of(e);
+    }
+  }
+
+  /** The planner never runs. It only gives operators a calling convention to compile by. */
+  private static RelOptCluster newCluster() {
+    var planner = new VolcanoPlanner();
+    planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
+    RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(new TypeFactory()));
+    cluster.setMetadataQuerySupplier(WithoutOrders::new);
+    return cluster;
+  }
+
+  /**
+   * Calcite would list each way to name a sort order. With repeated columns that fills the heap.
+   */
+  private static final class WithoutOrders extends RelMetadataQuery {
+    @Override
+    public ImmutableList<RelCollation> collations(RelNode operator) {
+      return ImmutableList.of();
+    }
+  }
+
+  /** Names are made distinct, for the sake of JSON objects and data frames. */
+  private static List<Heading> headings(RelRoot root, SqlNode query) {
+    List<Heading> headings = new ArrayList<>();
+    Set<String> taken = new HashSet<>();
+    for (RelDataTypeField field : root.validatedRowType.getFieldList()) {
+      String base =
+          SqlUtil.isGeneratedAlias(field.getName())
+              ? nameOf(query, field.getIndex())
+              : field.getName();
+      String name = base;
+      for (int copy = 2; !taken.add(name); copy++) {
+        name = base + "_" + copy;
+      }
+      ColumnType type =
+          Types.columnType(field.getType())
+              .orElseThrow(
+                  () ->
+                      new SeqshardException(
+                          ErrorCode.BAD_QUERY,
+                          "The column \"" + base + "\" must be a single value."));
+      headings.add(new Heading(name, type));
+    }
+    return headings;
+  }
+
+  /** A call without an alias is named after its function, and any other expression by its place. */
+  private static String nameOf(SqlNode node, int column) {
+    return switch (node) {
+      case SqlWith with -> nameOf(with.body, column);
+      case SqlSelect select -> nameOf(select.getSelectList().get(column), column);
+      case SqlCall call
+          when call.isA(SqlKind.SET_QUERY)
+              || call.isA(Set.of(SqlKind.AS, SqlKind.OVER, SqlKind.FILTER)) ->
+          nameOf(call.operand(0), column);
+      case SqlCall call
+          when call.getOperator() instanceof SqlFunction function
+              && Operators.FUNCTION_NAMES.contains(Operators.name(function)) ->
+          Operators.name(function);
+      default -> "column" + (column + 1);
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package org.seqshard.query.sql.language;
+
+import static org.seqshard.common.columns.ColumnType.BOOLEAN;
+import static org.seqshard.common.columns.ColumnType.INTEGER;
+import static org.seqshard.common.columns.ColumnType.LOCUS;
+import static org.seqshard.common.columns.ColumnType.TEXT;
+
+import java.util.List;
+import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlReturnTypeInference;
+import org.apache.calcite.sql.type.SqlTypeTransforms;
+import org.seqshard.common.columns.ColumnType;
+import org.seqshard.query.sql.language.Function.Signature;
+import org.seqshard.query.sql.scan.Types;
+
+/**
+ * The functions that seqshard adds to SQL. {@link Desugar} puts the strands of a call's loci after
+ * its 'same' or 'opposite'. Names that start with a dollar sign are for the planner alone.
+ */
+public final class Functions {
+  private static final String STRANDS = " Add 'same' or 'opposite' last to compare strands.";
+
+  public static final SqlFunction TAGGED =
+      strict("tagged", BOOLEAN, "TT+", "Write tagged(sample, 'tag', ...).");
+  public static final SqlFunction INSIDE = pairOrTrack("inside");
+  public static final SqlFunction OVERLAPPING = pairOrTrack("overlapping");
+  public static final SqlFunction NEAR =
+      strict(
+          "near",
+          BOOLEAN,
+          "LTI(TT)?|LLI(TTT)?",
+          "Write near(locus, 'track', bases) or near(a.locus, b.locus, bases)." + STRANDS);
+  public static final SqlFunction DISTANCE =
+      nullable(
+          "distance",
+          INTEGER,
+          "LT(TT)?|LL",
+          "Write distance(locus, 'track') or distance(a.locus, b.locus).");
+  public static final SqlFunction NEAREST =
+      nullable("nearest", LOCUS, "LT(TT)?", "Write nearest(locus, 'track')." + STRANDS);
+  public static final SqlFunction NEAREST_NAME =
+      nullable("nearest_name", TEXT, "LT(TT)?", "Write nearest_name(locus, 'track')." + STRANDS);
+  public static final SqlFunction OVERLAP_LENGTH =
+      strict("overlap_length", INTEGER, "LL", "Write overlap_length(a.locus, b.locus).");
+  public static final SqlAggFunction COVERED_BASES =
+      SqlBasicAggFunction.create(
+          "covered_bases",
+          SqlKind.OTHER_FUNCTION,
+          ReturnTypes.BIGINT,
+          new Signature("L", "Write covered_bases(locus)."));
+
+  /** Whether the first operand is in the set that the second, a slot, holds. */
+  public static final SqlFunction IN_SET =
+      strict(
+          "$in", BOOLEAN, "TT|[IR]I", "The values of this IN list are not of its column's type.");
+
+  /** The sequence of a match, and the letters that must lie beside it. Only a scan can tell. */
+  public static final SqlFunction PAM3 = strict("$pam", BOOLEAN, "TT", "Write pam = 'NGG'.");
+
+  public static final SqlFunction PAM5 = strict("$pam5", BOOLEAN, "TT", "Write pam5 = 'TTTV'.");
+
+  /** A key that two loci share if they have the same sample and chrom. */
+  public static final SqlFunction CONTIG = strict("$contig", TEXT, "L", "");
+
+  /** True of a count of 0 or 1, and an error for more: the rows of a scalar subquery. */
+  public static final SqlFunction AT_MOST_ONE = strict("$at_most_one", BOOLEAN, "I", "");
+
+  /** The value in a slot, while the query is validated. */
+  static final SqlFunction TEXT_SLOT = strict("$text", TEXT, "I", "");
+
+  static final SqlFunction INTEGER_SLOT = strict("$integer", INTEGER, "I", "");
+
+  static final List<SqlOperator> PUBLIC =
+      List.of(
+          TAGGED,
+          INSIDE,
+          OVERLAPPING,
+          NEAR,
+          DISTANCE,
+          NEAREST,
+          NEAREST_NAME,
+          OVERLAP_LENGTH,
+          COVERED_BASES);
+  static final List<SqlOperator> INTERNAL = List.of(IN_SET, PAM3, PAM5, TEXT_SLOT, INTEGER_SLOT);
+
+  private Functions() {}
+
+  private static SqlFunction pairOrTrack(String name) {
+    String usage = "Write %1$s(locus, 'track') or %1$s(a.locus, b.locus).".formatted(name);
+    return strict(name, BOOLEAN, "LT(TT)?|LL(TTT)?", usage + STRANDS);
+  }
+
+  private static SqlFunction strict(String name, ColumnType result, String operands, String usage) {
+    return new Function(
+        name,
+        returns(result).andThen(SqlTypeTransforms.TO_NULLABLE),
+        true,
+        new Signature(operands, usage));
+  }
+
+  private static SqlFunction nullable(
+      String name, ColumnType result, String operands, String usage) {
+    return new Function(
+        name,
+        returns(result).andThen(SqlTypeTransforms.FORCE_NULLABLE),
+        false,
+        new Signature(operands, usage));
+  }
+
+  private static SqlReturnTypeInference returns(ColumnType type) {
+    return call -> Types.of(type, call.getTypeFactory());
+  }
+}

@@ -1,0 +1,39 @@
+package org.seqshard.query.sql.language;
+
+import java.lang.reflect.Type;
+import java.util.List;
+import org.apache.calcite.jdbc.JavaTypeFactoryImpl;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.sql.type.SqlTypeMappingRule;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Locus;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.query.sql.scan.Types;
+
+/** Gives loci their class in generated code, whose keys of many columns must be Comparable. */
+final class TypeFactory extends JavaTypeFactoryImpl {
+  TypeFactory() {
+    super(new TypeSystem());
+  }
+
+  /** CASE and UNION may not mix loci with other values, as Calcite would let them. */
+  @Override
+  public @Nullable RelDataType leastRestrictive(List<RelDataType> types, SqlTypeMappingRule rule) {
+    if (types.stream().anyMatch(Types::isLocus)
+        && !types.stream().allMatch(type -> Types.isLocus(type) || SqlTypeUtil.isNull(type))) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY,
+          "A column mixes loci with other values. Use CAST(locus AS VARCHAR).");
+    }
+    return super.leastRestrictive(types, rule);
+  }
+
+  @Override
+  public Type getJavaClass(RelDataType type) {
+    return !(type instanceof JavaType) && Types.isLocus(type)
+        ? Locus.class
+        : super.getJavaClass(type);
+  }
+}

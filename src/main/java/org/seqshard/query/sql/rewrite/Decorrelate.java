@@ -1,0 +1,127 @@
+package org.seqshard.query.sql.rewrite;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.CorrelationId;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.logical.LogicalCorrelate;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a subquery that runs for each outer row into a join, or else leaves it to run so. Both of
+ * Calcite's ways to do this give wrong answers.
+ *
+ * @param mayCopy whether the outer rows may be read a second time, to list their values
+ */
+record Decorrelate(boolean mayCopy) implements Rewrite {
+  /** Each copy can double a plan. */
+  private static final int MAX_COPYING_OPERATORS = 500;
+
+  static Correlate correlate(RelNode left, RelNode right, CorrelationId id, JoinRelType type) {
+    return LogicalCorrelate.create(
+        left, right, List.of(), id, new OuterRow(Set.of(id)).columnsIn(right), type);
+  }
+
+  @Override
+  public RelNode apply(RelNode operator) {
+    RelNode joined = operator instanceof Correlate join ? join(join, join.getRight()) : null;
+    return joined == null
+        ? operator
+        : Rels.project(joined, Rels.typedAs(operator, Rels.columns(joined)));
+  }
+
+  /** Has the columns of the outer rows and of the query, and perhaps more after them. */
+  private @Nullable RelNode join(Correlate join, RelNode query) {
+    OuterRow outer = OuterRow.of(join);
+    RelNode left = join.getLeft();
+    int width = Rels.width(left);
+    RexShuttle toLeft = outer.replacingColumns(Rels.rex(left), Rels.columns(left)::get);
+    OuterConditions filtered = OuterConditions.of(query, outer);
+    if (filtered != null) {
+      return Rels.join(
+          left,
+          filtered.rows(),
+          join.getJoinType(),
+          toLeft.apply(RexUtil.shift(filtered.conditions(), width)));
+    }
+    if (join.getJoinType() == JoinRelType.INNER
+        && (query instanceof Filter
+            || (query instanceof Project project && !project.containsOver()))) {
+      RelNode input = join(join, query.getInput(0));
+      if (input == null) {
+        return null;
+      }
+      return query instanceof Filter filter
+          ? Rels.filter(input, List.of(toLeft.apply(RexUtil.shift(filter.getCondition(), width))))
+          : Rels.project(
+              input,
+              Rels.concat(
+                  Rels.columns(left),
+                  toLeft.apply(RexUtil.shift(((Project) query).getProjects(), width))));
+    }
+    List<RexNode> values = outer.valuesIn(query);
+    List<RexNode> keys = toLeft.apply(values);
+    if (!KeyedSubQuery.canKey(query, outer) || keys.stream().anyMatch(Rels::isCollection)) {
+      return null;
+    }
+    RelNode domain = Rels.distinct(sourceOf(Rels.project(left, keys)));
+    var keyed = new KeyedSubQuery(outer, values, domain);
+    RelNode joined = keyed.join(left, keys, query, join.getJoinType());
+    boolean canCopy = mayCopy && isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
+    return canCopy || !keyed.readsDomain() ? joined : null;
+  }
+
+  /** Leaves out the joins that only add other columns, as earlier subqueries do. */
+  private static RelNode sourceOf(RelNode keys) {
+    if (!(keys instanceof Project project)) {
+      return keys;
+    }
+    RelNode input = project.getInput();
+    if (input instanceof Project below && !below.containsOver()) {
+      return sourceOf(
+          Rels.project(below.getInput(), RelOptUtil.pushPastProject(project.getProjects(), below)));
+    }
+    return input instanceof Join join
+            && join.getJoinType() == JoinRelType.LEFT
+            && RelOptUtil.InputFinder.bits(project.getProjects(), null).length()
+                <= Rels.width(join.getLeft())
+        ? sourceOf(Rels.project(join.getLeft(), project.getProjects()))
+        : keys;
+  }
+
+  /** Whether a second reading gives the same rows, though scans give theirs in any order. */
+  private static boolean isRepeatable(RelNode rows) {
+    return !Rels.contains(
+        rows,
+        operator ->
+            switch (operator) {
+              case Sort sort -> sort.fetch != null || sort.offset != null;
+              case Project project -> project.containsOver();
+              case Aggregate groups ->
+                  groups.getAggCallList().stream().anyMatch(Decorrelate::dependsOnOrder);
+              default -> false;
+            });
+  }
+
+  private static boolean dependsOnOrder(AggregateCall call) {
+    SqlKind kind = call.getAggregation().getKind();
+    return kind == SqlKind.LISTAGG
+        || (SqlTypeUtil.isApproximateNumeric(call.getType())
+            && kind != SqlKind.MIN
+            && kind != SqlKind.MAX);
+  }
+}

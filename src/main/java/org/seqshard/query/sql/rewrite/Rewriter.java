@@ -1,0 +1,114 @@
+package org.seqshard.query.sql.rewrite;
+
+import java.util.EnumSet;
+import java.util.List;
+import org.apache.calcite.plan.RelOptCostImpl;
+import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.rules.AggregateReduceFunctionsRule;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.sql.SqlKind;
+
+/**
+ * The order of the rewrites. It is fixed, not searched by cost: more work in a scan is always
+ * better, and the engine makes the choices that depend on the data.
+ *
+ * @param pushdown false to give scans only what defines a search
+ */
+public record Rewriter(Slots slots, boolean pushdown) {
+  private static final List<RelOptRule> LOWER_FILTERS =
+      List.of(
+          CoreRules.FILTER_MERGE,
+          CoreRules.FILTER_PROJECT_TRANSPOSE,
+          CoreRules.FILTER_INTO_JOIN,
+          CoreRules.JOIN_CONDITION_PUSH,
+          CoreRules.FILTER_CORRELATE,
+          CoreRules.FILTER_AGGREGATE_TRANSPOSE,
+          CoreRules.FILTER_SET_OP_TRANSPOSE);
+
+  /** Both find a motif for a side of a join: under an OR that spans it, or through its keys. */
+  private static final List<RelOptRule> IMPLY_FILTERS =
+      List.of(CoreRules.EXPAND_JOIN_DISJUNCTION_LOCAL, CoreRules.JOIN_PUSH_TRANSITIVE_PREDICATES);
+
+  /** Calcite can imply the same filter for ever, if it is simplified on its way down. */
+  private static final int MAX_IMPLICATIONS = 128;
+
+  private static final List<RelOptRule> TO_SUMS_AND_COUNTS =
+      List.of(
+          CoreRules.UNION_TO_DISTINCT,
+          AggregateReduceFunctionsRule.Config.DEFAULT
+              .withFunctionsToReduce(EnumSet.of(SqlKind.AVG))
+              .toRule());
+
+  public RelNode rewrite(RelNode query) {
+    RelNode plan =
+        everywhere(
+            query,
+            new RefuseMiscomputed(),
+            new KeepTotalRow(),
+            new FeedFromSubQuery(slots),
+            new RemoveSubQueries(),
+            new Decorrelate(false));
+    // An outer table must have its motifs before it is copied.
+    plan = lowerFilters(plan);
+    if (Rels.contains(plan, Correlate.class::isInstance)) {
+      plan = lowerFilters(everywhere(plan, new Decorrelate(true)));
+    }
+    plan = apply(plan, TO_SUMS_AND_COUNTS);
+    if (pushdown) {
+      plan = everywhere(plan, new FeedFromSampleNames(slots));
+    }
+    plan = everywhere(plan, new PushFilter(slots, !pushdown), new RefuseUnpushed());
+    if (pushdown) {
+      plan =
+          everywhere(
+              plan,
+              new PushLocusJoin(slots),
+              new JoinLociFirst(slots),
+              new SplitLocusJoin(slots),
+              new PushTrackTests(slots),
+              new PushNearest(slots),
+              new PushAggregate());
+    }
+    plan = everywhere(plan, new KeyLocusJoin());
+    plan = new PushProjection(plan).trim(plan);
+    if (pushdown) {
+      plan = everywhere(plan, new DropRepeats(), new PushCounts());
+    }
+    return everywhere(plan, new HoldSmallerSide());
+  }
+
+  private RelNode lowerFilters(RelNode plan) {
+    RelNode implied = apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS);
+    RelNode keyed = apply(apply(implied, LOWER_FILTERS), List.of(CoreRules.JOIN_PUSH_EXPRESSIONS));
+    return apply(everywhere(keyed, new FeedFromJoin(slots, pushdown)), LOWER_FILTERS);
+  }
+
+  private static RelNode everywhere(RelNode query, Rewrite... rewrites) {
+    RelNode plan = query;
+    for (Rewrite rewrite : rewrites) {
+      plan = rewrite.everywhere(plan);
+    }
+    return plan;
+  }
+
+  /** Applies some of Calcite's rules until none applies any more. */
+  public static RelNode apply(RelNode plan, List<RelOptRule> rules) {
+    return apply(plan, rules, HepProgram.MATCH_UNTIL_FIXPOINT);
+  }
+
+  private static RelNode apply(RelNode plan, List<RelOptRule> rules, int mostTimes) {
+    var planner =
+        new HepPlanner(
+            HepProgram.builder().addMatchLimit(mostTimes).addRuleCollection(rules).build(),
+            null,
+            true,
+            null,
+            RelOptCostImpl.FACTORY);
+    planner.setRoot(plan);
+    return planner.findBestExp();
+  }
+}

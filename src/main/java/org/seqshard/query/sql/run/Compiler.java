@@ -1,0 +1,203 @@
+package org.seqshard.query.sql.run;
+
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.adapter.enumerable.EnumerableCalc;
+import org.apache.calcite.adapter.enumerable.EnumerableHashJoin;
+import org.apache.calcite.adapter.enumerable.EnumerableLimit;
+import org.apache.calcite.adapter.enumerable.EnumerableLimitSort;
+import org.apache.calcite.adapter.enumerable.EnumerableRel;
+import org.apache.calcite.adapter.enumerable.EnumerableRules;
+import org.apache.calcite.adapter.enumerable.EnumerableSort;
+import org.apache.calcite.linq4j.Linq4j;
+import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.convert.ConverterRule;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Intersect;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.Minus;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.Uncollect;
+import org.apache.calcite.rel.core.Union;
+import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rel.core.Window;
+import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexProgram;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.validate.SqlUserDefinedAggFunction;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.rewrite.Rewriter;
+import org.seqshard.query.sql.scan.ScanRel;
+import org.seqshard.query.sql.scan.ScanSpec;
+import org.seqshard.query.sql.scan.SmallTable;
+import org.seqshard.query.sql.scan.SmallTableRel;
+
+/** Picks Calcite's implementation of each operator, and puts a {@link Guard} before it. */
+public final class Compiler {
+  private static final long ALL_ROWS = Long.MAX_VALUE;
+  private static final int ACCUMULATOR_BYTES = 48;
+
+  private Compiler() {}
+
+  public static Program compile(RelNode operators) {
+    Program direct = DirectProgram.of(operators);
+    return direct != null ? direct : new CompiledProgram(operators);
+  }
+
+  static EnumerableRel toEnumerable(RelNode operators) {
+    RelNode plan =
+        Rewriter.apply(
+            new LowerNtile().everywhere(new LowerAggregates().everywhere(operators)),
+            List.of(CoreRules.AGGREGATE_EXPAND_DISTINCT_AGGREGATES));
+    plan =
+        Rewriter.apply(
+            new GuardFrames().everywhere(new LowerSums().everywhere(plan)),
+            List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
+    return (EnumerableRel) implement(new LowerCalls().everywhere(plan));
+  }
+
+  private static RelNode implement(RelNode operator) {
+    List<RelNode> inputs = operator.getInputs().stream().map(Compiler::implement).toList();
+    RexBuilder rex = operator.getCluster().getRexBuilder();
+    return switch (operator) {
+      case ScanRel scan -> StepRel.insteadOf(scan, scanning(scan.spec()));
+      case SmallTableRel small -> StepRel.insteadOf(small, listing(small.table()));
+      // Left unmerged: merging writes expressions out, which a chain of WITH can double each time.
+      case Project project -> calc(project, inputs.getFirst(), project.getProjects(), null);
+      case Filter filter ->
+          calc(
+              filter,
+              inputs.getFirst(),
+              rex.identityProjects(filter.getRowType()),
+              filter.getCondition());
+      case Sort sort -> sort(sort, inputs.getFirst());
+      // With no keys this is a nested loop that reads its right input once, which Calcite's is not.
+      case Join join ->
+          EnumerableHashJoin.create(
+              passing(inputs.get(0)),
+              keeping("A join", inputs.get(1), ALL_ROWS),
+              checkingEachPair(join),
+              join.getVariablesSet(),
+              join.getJoinType());
+      case Aggregate groups ->
+          convert(
+              EnumerableRules.ENUMERABLE_AGGREGATE_RULE,
+              groups,
+              List.of(grouping(groups, inputs.getFirst())));
+      case Window _ ->
+          convert(EnumerableRules.ENUMERABLE_WINDOW_RULE, operator, keeping("OVER", inputs));
+      case Intersect _ ->
+          convert(
+              EnumerableRules.ENUMERABLE_INTERSECT_RULE, operator, keeping("INTERSECT", inputs));
+      case Minus _ ->
+          convert(EnumerableRules.ENUMERABLE_MINUS_RULE, operator, keeping("EXCEPT", inputs));
+      case Union union ->
+          convert(
+              EnumerableRules.ENUMERABLE_UNION_RULE,
+              union,
+              union.all ? inputs : keeping("UNION", inputs));
+      case Correlate _ ->
+          convert(
+              EnumerableRules.ENUMERABLE_CORRELATE_RULE,
+              operator,
+              inputs.stream().map(Compiler::passing).toList());
+      case Uncollect _ -> convert(EnumerableRules.ENUMERABLE_UNCOLLECT_RULE, operator, inputs);
+      case Values _ -> convert(EnumerableRules.ENUMERABLE_VALUES_RULE, operator, inputs);
+      default -> throw new UnsupportedOperationException(operator.getRelTypeName());
+    };
+  }
+
+  private static RexNode checkingEachPair(Join join) {
+    if (join.analyzeCondition().isEqui()) {
+      return join.getCondition();
+    }
+    RexBuilder rex = join.getCluster().getRexBuilder();
+    RexNode check = RowFunction.call(rex, rex.makeLiteral(true).getType(), "mayGoOn", List.of());
+    return RexUtil.composeConjunction(rex, List.of(check, join.getCondition()));
+  }
+
+  /** These two capture no operator, which would keep all of a planner's state in the plan cache. */
+  private static Step scanning(ScanSpec spec) {
+    return (execution, _) -> Rows.scan(spec, execution);
+  }
+
+  private static Step listing(SmallTable<?> table) {
+    return (execution, _) -> Linq4j.asEnumerable(table.cells(execution)).select(Rows::of);
+  }
+
+  private static RelNode convert(RelOptRule rule, RelNode operator, List<RelNode> inputs) {
+    RelNode converted =
+        ((ConverterRule) rule).convert(operator.copy(operator.getTraitSet(), inputs));
+    return Objects.requireNonNull(converted, operator.getRelTypeName());
+  }
+
+  private static RelNode calc(
+      RelNode operator,
+      RelNode input,
+      List<? extends RexNode> columns,
+      @Nullable RexNode condition) {
+    RexBuilder rex = operator.getCluster().getRexBuilder();
+    return EnumerableCalc.create(
+        input,
+        RexProgram.create(input.getRowType(), columns, condition, operator.getRowType(), rex));
+  }
+
+  private static RelNode sort(Sort sort, RelNode input) {
+    if (sort.getSortExps().isEmpty()) {
+      return EnumerableLimit.create(input, sort.offset, sort.fetch);
+    }
+    if (sort.fetch == null) {
+      RelNode sorted =
+          EnumerableSort.create(
+              keeping("ORDER BY", input, ALL_ROWS), sort.getCollation(), null, null);
+      return sort.offset == null ? sorted : EnumerableLimit.create(sorted, sort.offset, null);
+    }
+    long top =
+        RexLiteral.longValue(sort.fetch)
+            + (sort.offset == null ? 0 : RexLiteral.longValue(sort.offset));
+    return EnumerableLimitSort.create(
+        keeping("ORDER BY", input, top), sort.getCollation(), sort.offset, sort.fetch);
+  }
+
+  private static RelNode grouping(Aggregate groups, RelNode input) {
+    List<AggregateCall> calls = groups.getAggCallList();
+    var guard =
+        new Guard(
+            "GROUP BY",
+            input.getRowType().getFieldCount(),
+            calls.stream().anyMatch(Compiler::growsWithRows) ? ALL_ROWS : 0,
+            groups.getGroupSets().stream().map(ImmutableBitSet::toArray).toList(),
+            ACCUMULATOR_BYTES * calls.size());
+    return StepRel.after(input, guard);
+  }
+
+  private static boolean growsWithRows(AggregateCall call) {
+    return call.getAggregation().getKind() == SqlKind.LISTAGG
+        || (call.getAggregation() instanceof SqlUserDefinedAggFunction
+            && !LowerSums.isChecked(call))
+        || !call.getCollation().getKeys().isEmpty();
+  }
+
+  private static RelNode passing(RelNode input) {
+    return keeping("", input, 0);
+  }
+
+  private static List<RelNode> keeping(String holder, List<RelNode> inputs) {
+    return inputs.stream().map(input -> keeping(holder, input, ALL_ROWS)).toList();
+  }
+
+  private static RelNode keeping(String holder, RelNode input, long rows) {
+    return StepRel.after(
+        input, new Guard(holder, input.getRowType().getFieldCount(), rows, List.of(), 0));
+  }
+}

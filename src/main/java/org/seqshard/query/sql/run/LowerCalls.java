@@ -1,0 +1,202 @@
+package org.seqshard.query.sql.run;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexDynamicParam;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.seqshard.common.Strand;
+import org.seqshard.common.columns.ColumnType;
+import org.seqshard.query.sql.language.Functions;
+import org.seqshard.query.sql.language.LocusCall;
+import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.scan.Types;
+
+/** Replaces our functions by calls that Calcite can generate, and its unsafe ones by safe ones. */
+final class LowerCalls implements Rewrite {
+  private static final Map<SqlKind, SqlOperator> REFUSING_OVERFLOW =
+      Map.of(
+          SqlKind.PLUS, SqlStdOperatorTable.CHECKED_PLUS,
+          SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
+          SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY);
+  private static final Set<SqlOperator> BUILDING_TEXT =
+      Set.of(
+          SqlStdOperatorTable.CONCAT,
+          SqlStdOperatorTable.REPLACE,
+          SqlLibraryOperators.CONCAT_FUNCTION_WITH_NULL);
+
+  @Override
+  public RelNode apply(RelNode operator) {
+    RexBuilder rex = operator.getCluster().getRexBuilder();
+    RelNode lowered = operator.accept(new Calls(rex));
+    if (lowered instanceof Project project) {
+      List<RexNode> columns =
+          project.getProjects().stream().map(column -> oneZero(rex, column)).toList();
+      return project.copy(project.getTraitSet(), project.getInput(), columns, project.getRowType());
+    }
+    return lowered instanceof Filter filter
+        ? filter.copy(filter.getTraitSet(), filter.getInput(), inOrder(rex, filter.getCondition()))
+        : lowered;
+  }
+
+  /** Groups, joins and sorts compare boxed numbers, which tell -0.0 from 0.0. */
+  private static RexNode oneZero(RexBuilder rex, RexNode column) {
+    return !column.isA(SqlKind.INPUT_REF) && column.getType().getSqlTypeName() == SqlTypeName.DOUBLE
+        ? RowFunction.call(rex, column.getType(), "oneZero", List.of(column))
+        : column;
+  }
+
+  /** Generated code evaluates all of an AND, even where {@code n > 0} was to guard a division. */
+  private static RexNode inOrder(RexBuilder rex, RexNode condition) {
+    List<RexNode> conjuncts = RelOptUtil.conjunctions(condition);
+    if (conjuncts.size() < 2) {
+      return condition;
+    }
+    List<RexNode> cases = new ArrayList<>();
+    for (RexNode conjunct : conjuncts) {
+      cases.add(rex.makeCall(SqlStdOperatorTable.IS_NOT_TRUE, conjunct));
+      cases.add(rex.makeLiteral(false));
+    }
+    cases.add(rex.makeLiteral(true));
+    return rex.makeCall(SqlStdOperatorTable.CASE, cases);
+  }
+
+  private static final class Calls extends RexShuttle {
+    private final RexBuilder rex;
+
+    Calls(RexBuilder rex) {
+      this.rex = rex;
+    }
+
+    @Override
+    public RexNode visitCall(RexCall original) {
+      RexCall call = (RexCall) super.visitCall(original);
+      SqlOperator operator = call.getOperator();
+      List<RexNode> operands = call.getOperands();
+      RelDataType type = call.getType();
+      LocusCall locusCall = LocusCall.of(call);
+      if (locusCall != null) {
+        return locusCall(call, locusCall);
+      }
+      if (operator.equals(Functions.TAGGED)) {
+        List<RexNode> tests =
+            operands.stream()
+                .skip(1)
+                .map(tag -> call(type, "tagged", operands.getFirst(), tag))
+                .toList();
+        return RexUtil.composeConjunction(rex, tests);
+      }
+      if (operator.equals(Functions.IN_SET)) {
+        return call(
+            type, "in", operands.get(0), integer(((RexDynamicParam) operands.get(1)).getIndex()));
+      }
+      if (operator.equals(Functions.OVERLAP_LENGTH)) {
+        return RowFunction.call(rex, type, "overlapLength", operands);
+      }
+      if (operator.equals(Functions.CONTIG)) {
+        return RowFunction.call(rex, type, "contig", operands);
+      }
+      if (operator.equals(Functions.AT_MOST_ONE)) {
+        return RowFunction.call(rex, type, "atMostOne", operands);
+      }
+      if (operator instanceof SqlLikeOperator like) {
+        RexNode escape = operands.size() > 2 ? operands.get(2) : rex.makeLiteral("");
+        return call(
+            type,
+            "like",
+            operands.get(0),
+            operands.get(1),
+            escape,
+            rex.makeLiteral(!like.isCaseSensitive()));
+      }
+      if (call.isA(SqlKind.CAST)
+          && Types.isText(type)
+          && SqlTypeUtil.isApproximateNumeric(operands.getFirst().getType())) {
+        return call(type, "textOfReal", operands.getFirst());
+      }
+      if (BUILDING_TEXT.contains(operator)) {
+        return shortText(call.clone(type, operands.stream().map(this::shortText).toList()));
+      }
+      SqlOperator checked = REFUSING_OVERFLOW.get(call.getKind());
+      return checked != null && SqlTypeUtil.isIntType(type)
+          ? rex.makeCall(type, checked, operands)
+          : RexUtil.flatten(rex, call);
+    }
+
+    private RexNode locusCall(RexCall call, LocusCall parts) {
+      RelDataType type = call.getType();
+      RexNode strands = integer(parts.strands().getNumber());
+      if (parts.relation() != null) {
+        RexNode relation = integer(parts.relation().getNumber());
+        RexNode distance = parts.distance() == null ? integer(0) : parts.distance();
+        return parts.hasTrack()
+            ? call(
+                type,
+                "fitsTrack",
+                parts.a(),
+                parts.b(),
+                relation,
+                distance,
+                strands,
+                strand(parts, 0))
+            : call(
+                type,
+                "fitsLocus",
+                parts.a(),
+                parts.b(),
+                relation,
+                distance,
+                strands,
+                strand(parts, 0),
+                strand(parts, 1));
+      }
+      if (!call.getOperator().equals(Functions.DISTANCE)) {
+        String name = call.getOperator().equals(Functions.NEAREST) ? "nearest" : "nearestName";
+        return call(type, name, parts.a(), parts.b(), strands, strand(parts, 0));
+      }
+      var types = rex.getTypeFactory();
+      RelDataType locus = types.createTypeWithNullability(Types.of(ColumnType.LOCUS, types), true);
+      RexNode other =
+          parts.hasTrack()
+              ? call(locus, "nearest", parts.a(), parts.b(), strands, strand(parts, 0))
+              : parts.b();
+      return call(type, "distance", parts.a(), other);
+    }
+
+    private RexNode strand(LocusCall parts, int locus) {
+      return parts.strandOperands().isEmpty()
+          ? rex.makeLiteral(Strand.NONE.symbol())
+          : parts.strandOperands().get(locus);
+    }
+
+    private RexNode shortText(RexNode text) {
+      return Types.isText(text.getType()) ? call(text.getType(), "shortText", text) : text;
+    }
+
+    private RexNode integer(int value) {
+      return rex.makeExactLiteral(BigDecimal.valueOf(value));
+    }
+
+    private RexNode call(RelDataType type, String name, RexNode... operands) {
+      return RowFunction.call(rex, type, name, List.of(operands));
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** One row at a time: how a scan filters hits and regions, and turns them into batches. */
-@NullMarked
-package org.seqshard.rows;
-
-import org.jspecify.annotations.NullMarked;

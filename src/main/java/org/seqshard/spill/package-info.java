@@ -1,5 +1,0 @@
-/** Temporary data of any size in bounded heap: records as bytes, kept and sorted on disk. */
-@NullMarked
-package org.seqshard.spill;
-
-import org.jspecify.annotations.NullMarked;

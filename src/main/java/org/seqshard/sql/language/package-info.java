@@ -1,5 +1,0 @@
-/** What SQL is accepted and what it means: from the text of a shape to checked operators. */
-@NullMarked
-package org.seqshard.sql.language;
-
-import org.jspecify.annotations.NullMarked;

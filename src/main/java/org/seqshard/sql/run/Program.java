@@ -1,9 +1,0 @@
-package org.seqshard.sql.run;
-
-import org.seqshard.table.RowSource;
-
-/** Operators made ready to run. Immutable, and shared by the queries of a shape. */
-public interface Program {
-  /** The execution closes what this opens. */
-  RowSource open(Execution execution);
-}

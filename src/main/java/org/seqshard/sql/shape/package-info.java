@@ -1,7 +1,0 @@
-/**
- * Splits SQL text into a shape, which decides the plan, and the values that vary between queries.
- */
-@NullMarked
-package org.seqshard.sql.shape;
-
-import org.jspecify.annotations.NullMarked;

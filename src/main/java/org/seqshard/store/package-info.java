@@ -1,8 +1,0 @@
-/**
- * Immutable, checksummed, memory-mapped files, named by their content. Knows nothing of what they
- * hold.
- */
-@NullMarked
-package org.seqshard.store;
-
-import org.jspecify.annotations.NullMarked;

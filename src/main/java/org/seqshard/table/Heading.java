@@ -1,4 +1,0 @@
-package org.seqshard.table;
-
-/** The name and type of a result column. */
-public record Heading(String name, ColumnType type) {}

@@ -1,6 +1,0 @@
-package org.seqshard.table;
-
-import java.util.List;
-
-/** The answer to a query. Whoever takes it closes the rows. */
-public record Result(List<Heading> headings, RowSource rows) {}

@@ -1,5 +1,0 @@
-/** Results as a stream of column batches, the one form that rows take from shard to client. */
-@NullMarked
-package org.seqshard.table;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,183 @@
+package org.seqshard.tools.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.fasta.FastaSink;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.synth.Cohort;
+
+/** Sends one run of traffic. A free connection takes the next census and waits until it is due. */
+public final class LoadGenerator implements AutoCloseable {
+  private static final Duration GIVE_UP = Duration.ofSeconds(10);
+
+  /**
+   * A census that finds no free connection for this long fails unsent. Were it sent with a moment
+   * left, then in an overload every census would be, and none would be answered in time.
+   */
+  private static final Duration LATEST_SENDING = GIVE_UP.dividedBy(2);
+
+  private static final Duration THREAD_START = Duration.ofMillis(500);
+  private static final int HANDSHAKES_AT_ONCE = 64;
+  private static final int MOST_KEPT_ANSWERS = 500_000;
+
+  private final Schedule schedule;
+  private final Traffic traffic;
+  private final AnswerCheck check;
+  private final NodeHealth health;
+  private final List<Caller> callers = new ArrayList<>();
+  private final long allRequests;
+  private final AtomicLong next = new AtomicLong();
+  private final AtomicLong newestVersion = new AtomicLong();
+  private final List<String> impossible = Collections.synchronizedList(new ArrayList<>());
+  private final long startNanos;
+  private final long startMicros;
+
+  /** Learns which samples the cluster has, and connects. The clock starts as this returns. */
+  public LoadGenerator(Client client, Cohort cohort, Schedule schedule) throws IOException {
+    this.schedule = schedule;
+    List<Integer> loaded = loadedSamples(client, cohort);
+    traffic = new Traffic(cohort, loaded.size(), schedule.seed());
+    Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
+    check = new AnswerCheck(cohort, loaded.stream().limit(schedule.checkedSamples()).toList());
+    allRequests = schedule.requests();
+    health = new NodeHealth(client.credentials(), schedule.patience());
+    Schedule.Share share = schedule.share();
+    for (int own = 0; share.number(own) < schedule.connections(); own++) {
+      int number = (int) share.number(own);
+      callers.add(
+          new Caller(number, client.nodes(), client.credentials(), schedule.patience(), health));
+    }
+    var _ = InParallel.map(callers, HANDSHAKES_AT_ONCE, Caller::connectHome);
+    Instant now = Instant.now();
+    Instant start = share.start().orElse(now.plus(THREAD_START));
+    if (start.isBefore(now)) {
+      close();
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "Connecting ended %d s after the time of --start. Give a later one."
+              .formatted(Duration.between(start, now).toSeconds()));
+    }
+    startNanos = System.nanoTime() + Duration.between(now, start).toNanos();
+    startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, start);
+  }
+
+  /** Reading one sample also makes the ancestor's text, which the motifs are drawn from. */
+  private static List<Integer> loadedSamples(Client client, Cohort cohort) throws IOException {
+    Map<Integer, String> bases = new TreeMap<>();
+    client
+        .query("SELECT sample, bases FROM samples")
+        .text()
+        .lines()
+        .skip(1)
+        .map(line -> line.split("\t", 2))
+        .forEach(row -> bases.put(Cohort.number(row[0]), row[1]));
+    List<Integer> loaded = new ArrayList<>(bases.keySet());
+    if (loaded.isEmpty() || loaded.getFirst() != 0) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "The cluster must hold only synthetic samples, from the first on. See \"synth --load\".");
+    }
+    long expected =
+        cohort.sample(0).readFasta(FastaSink.NOWHERE).values().stream().reduce(0L, Long::sum);
+    if (!Long.toString(expected).equals(bases.get(0))) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "The cluster holds another cohort. Give the --seed, --size and other options of synth.");
+    }
+    return loaded;
+  }
+
+  /** When the first measured census of a step is due, counted from 1970. */
+  public long measuredFromMicros(int step) {
+    return startMicros + (schedule.stepStartNanos(step) + schedule.warmUp().toNanos()) / 1000;
+  }
+
+  /** Returns when all is sent and answered. The measured requests go to the log, on any thread. */
+  public void run(Consumer<Request> log) {
+    var _ = InParallel.map(callers, callers.size(), caller -> call(caller, log));
+  }
+
+  private Caller call(Caller caller, Consumer<Request> log) {
+    for (long number = takeNumber(); number < allRequests; number = takeNumber()) {
+      Schedule.Slot slot = schedule.slot(number);
+      Request request = send(number, slot, caller);
+      if (slot.measured()) {
+        log.accept(request);
+      }
+    }
+    return caller;
+  }
+
+  private long takeNumber() {
+    return schedule.share().number(next.getAndIncrement());
+  }
+
+  private Request send(long number, Schedule.Slot slot, Caller caller) {
+    Census census = traffic.census(number);
+    String sql = census.sql();
+    long due = startNanos + slot.sinceStartNanos();
+    long dueMicros = startMicros + slot.sinceStartNanos() / 1000;
+    while (System.nanoTime() < due) {
+      LockSupport.parkNanos(due - System.nanoTime());
+    }
+    if (System.nanoTime() - due > LATEST_SENDING.toNanos()) {
+      return new Request(dueMicros, slot.rate(), census.label(), 0, "", 0, 0, 0, "NEVER_SENT");
+    }
+    long leastVersion = newestVersion.get();
+    Caller.Outcome outcome = caller.ask(sql, due + GIVE_UP.toNanos());
+    long latencyMicros = (System.nanoTime() - due) / 1000;
+
+    NodeConnection.Reply reply = outcome.reply();
+    String error = outcome.error();
+    int rows = 0;
+    if (reply != null) {
+      newestVersion.accumulateAndGet(reply.version(), Math::max);
+      int generators = schedule.share().generators();
+      boolean keep =
+          number / generators % Math.ceilDiv(allRequests / generators + 1, MOST_KEPT_ANSWERS) == 0;
+      rows = check.take(census, reply.body(), keep);
+      if (rows < 0 || reply.version() < leastVersion) {
+        error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";
+        impossible.add(error + " at version " + reply.version() + " for " + sql);
+      }
+    }
+    return new Request(
+        dueMicros,
+        slot.rate(),
+        census.label(),
+        latencyMicros,
+        outcome.node().getAuthority(),
+        outcome.tries(),
+        reply == null ? 0 : reply.version(),
+        Math.max(0, rows),
+        error);
+  }
+
+  /** Compares the run's answers with the text of the drawn samples, on all cores. */
+  public Verdict verify() {
+    Verdict counts = check.compare();
+    List<String> wrong = new ArrayList<>(impossible);
+    wrong.addAll(counts.wrong());
+    return new Verdict(counts.answers(), counts.counts(), counts.nonZero(), wrong);
+  }
+
+  @Override
+  public void close() {
+    callers.forEach(Caller::close);
+    health.close();
+  }
+}

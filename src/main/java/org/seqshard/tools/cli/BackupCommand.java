@@ -1,0 +1,61 @@
+package org.seqshard.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.server.routes.UpkeepRoutes.BackupRequest;
+import org.seqshard.tools.client.Answer;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import org.seqshard.upkeep.BackupFolder;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "backup", description = "Copy one version of the data to a folder.")
+final class BackupCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FOLDER")
+  private Path path = Path.of("");
+
+  @Option(
+      names = "--at",
+      paramLabel = "VERSION",
+      description = "A number or a pin (default: the newest).")
+  private @Nullable String version;
+
+  @Option(
+      names = "--update",
+      description = "Replace the backup in the folder, copying only the files that it lacks.")
+  private boolean update;
+
+  @Mixin private final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    var folder = new BackupFolder(path);
+    if (!update && folder.holdsBackup()) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT, path + " holds a backup. Give --update to replace it.");
+    }
+    try (Client client = connection.open()) {
+      Set<String> sound = folder.soundFiles();
+      Call call = Call.post("/v1/backup", new BackupRequest(sound)).with("version", version);
+      try (Answer answer = client.send(call)) {
+        BackupFolder.Label label = folder.receive(answer.body(), sound);
+        System.out.printf("%,d samples, %,d bytes%n", label.samples(), label.bytes());
+        System.out.println("version " + label.version());
+      } catch (IOException e) {
+        throw new SeqshardException(
+            ErrorCode.UNAVAILABLE,
+            "The backup broke off (%s). Run the same command again to finish it.".formatted(e),
+            e);
+      }
+    }
+    return ExitCode.OK;
+  }
+}

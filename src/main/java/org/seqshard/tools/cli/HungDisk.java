@@ -1,0 +1,45 @@
+package org.seqshard.tools.cli;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.seqshard.index.store.DiskWatch;
+import org.seqshard.server.Node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a node whose disk hangs. It would still answer pings, and so hold up every load and some
+ * queries for ever. The cluster does without a dead one.
+ */
+final class HungDisk {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration TICK = Duration.ofSeconds(1);
+  private static final int HUNG_SECONDS = 30;
+
+  private HungDisk() {}
+
+  static void watch(Path folder) throws IOException {
+    var disk = DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS);
+    Thread.ofPlatform().daemon().name("disk-watch").start(() -> haltIfHung(disk, folder));
+  }
+
+  private static void haltIfHung(DiskWatch disk, Path folder) {
+    while (disk.tick()) {
+      sleepUninterruptibly(TICK);
+    }
+    // The log may be on the same disk.
+    Thread.ofPlatform().start(() -> report(folder));
+    sleepUninterruptibly(TICK);
+    Runtime.getRuntime().halt(ExitCode.FAILED);
+  }
+
+  private static void report(Path folder) {
+    LOG.error(
+        "The disk of {} has not answered for {} s, so this node ends. Start it again once the disk works.",
+        folder,
+        HUNG_SECONDS);
+  }
+}

@@ -1,0 +1,185 @@
+package org.seqshard.tools.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.OwnerOnly;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.server.Addresses;
+import org.seqshard.server.Node;
+import org.seqshard.server.NodeSetup;
+import org.seqshard.tools.cli.local.LocalCluster;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "node", description = "Run one node of a cluster of real machines.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's folder.")
+  private Path dir = Path.of("");
+
+  @Option(
+      names = "--host",
+      paramLabel = "H",
+      description = "Where clients and nodes find this one (${DEFAULT-VALUE}).")
+  private String host = Addresses.LOOPBACK;
+
+  @Option(
+      names = "--bind",
+      paramLabel = "H",
+      description = "The address to listen on (default: the host).")
+  private @Nullable String bind;
+
+  @Option(names = "--port", paramLabel = "P", description = "For clients (${DEFAULT-VALUE}).")
+  private int port = LocalCluster.USUAL_PORT;
+
+  @Option(
+      names = "--peer-port",
+      paramLabel = "P",
+      description = "For other nodes (default: the next port).")
+  private @Nullable Integer peerPort;
+
+  @Option(
+      names = "--join",
+      paramLabel = "H:P",
+      split = ",",
+      hideParamSyntax = true,
+      description = "Other nodes' hosts and peer ports, with commas.")
+  private List<String> seeds = List.of();
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "F",
+      description = "The cluster's secret (default: D/secret).")
+  private @Nullable Path secretFile;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "Z",
+      description = "The rack or site. Replicas go to different zones.")
+  private String zone = "";
+
+  @Option(names = "--tls", negatable = true, description = "Default: on, unless on loopback.")
+  private @Nullable Boolean tls;
+
+  @Option(names = "--recover", description = "Start though other voters are gone for good.")
+  private boolean recover;
+
+  @Option(
+      names = "--create",
+      description = "Found a cluster with the options below, and a secret if there is none.")
+  private boolean create;
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "F",
+      description = "The admin's token, made if missing (default: D/token).")
+  private @Nullable Path tokenFile;
+
+  @Mixin private final SettingsOptions settings = new SettingsOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    logThroughSlf4j();
+    NodeSetup setup = setup();
+    Node node = Node.start(setup);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    HungDisk.watch(dir);
+    node.join();
+    LoggerFactory.getLogger(Node.class)
+        .info("Node {} serves at {}", setup, setup.addresses().url());
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+
+  /** gRPC and Helidon log through the JDK. */
+  static void logThroughSlf4j() {
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
+  }
+
+  private static void stop(Node node) {
+    try (node) {
+      node.finishRequests();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private NodeSetup setup() throws IOException {
+    Addresses addresses = addresses();
+    seeds.forEach(NodeCommand::checkSeed);
+    Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
+    if (!create && !Files.exists(secret)) {
+      throw bad(
+          "There is no "
+              + secret
+              + ". To join a cluster, copy its secret there. To found one, add --create.");
+    }
+    Optional<Founding> founding = Optional.empty();
+    if (create) {
+      founding =
+          Optional.of(
+              new Founding(
+                  settings.settings(),
+                  readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")))));
+    }
+    return new NodeSetup(dir, addresses, zone, readOrMake(secret), seeds, founding, recover);
+  }
+
+  private static String readOrMake(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      OwnerOnly.folder(file.toAbsolutePath().resolveSibling(""));
+      OwnerOnly.write(file, Tokens.generate() + "\n");
+    }
+    return Files.readString(file).strip();
+  }
+
+  private Addresses addresses() {
+    String local = Objects.requireNonNullElse(bind, host);
+    int forPeers = Objects.requireNonNullElse(peerPort, port + 1);
+    SettingsOptions.require("--port", port, 1, 65535);
+    SettingsOptions.require("--peer-port", forPeers, 1, 65535);
+    if (resolve(host).isAnyLocalAddress()) {
+      throw bad(
+          "Others cannot call " + host + ". Give it as --bind, and this machine's name as --host.");
+    }
+    return new Addresses(
+        host,
+        local,
+        port,
+        forPeers,
+        Objects.requireNonNullElse(tls, !resolve(local).isLoopbackAddress()));
+  }
+
+  private static InetAddress resolve(String name) {
+    try {
+      return InetAddress.getByName(name);
+    } catch (UnknownHostException _) {
+      throw bad("The host " + name + " is unknown.");
+    }
+  }
+
+  private static void checkSeed(String seed) {
+    if (!seed.matches("([\\w.-]+|\\[[\\p{XDigit}:.]+]):\\d{1,5}")) {
+      throw bad("--join takes a host and its peer port, such as db1:7401, not \"" + seed + "\".");
+    }
+  }
+
+  private static SeqshardException bad(String message) {
+    return new SeqshardException(ErrorCode.BAD_INPUT, message);
+  }
+}

@@ -1,0 +1,45 @@
+package org.seqshard.tools.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.server.routes.RunningQueryRoutes.Running;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "queries", description = "List the running queries, or cancel one.")
+final class QueriesCommand implements Callable<Integer> {
+  @Option(names = "--cancel", paramLabel = "ID", description = "The query to cancel.")
+  private @Nullable String cancel;
+
+  @Mixin private final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Client client = connection.open()) {
+      if (cancel != null) {
+        client.send(Call.delete("/v1/queries").with("id", cancel)).close();
+        System.out.println("Cancelled " + cancel);
+      } else {
+        Terminal.table(
+            List.of("id", "user", "state", "seconds", "sql"),
+            Stream.of(client.send(Call.get("/v1/queries")).json(Running[].class))
+                .map(
+                    q ->
+                        List.of(
+                            q.id(),
+                            q.user(),
+                            q.state(),
+                            q.millis() / 1000.0,
+                            q.sql().replaceAll("\\s+", " ")))
+                .toList());
+      }
+    }
+    return ExitCode.OK;
+  }
+}

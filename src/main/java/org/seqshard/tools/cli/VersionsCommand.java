@@ -1,0 +1,60 @@
+package org.seqshard.tools.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.api.Versions;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "versions", description = "List the versions that can be read, or pin one by name.")
+final class VersionsCommand implements Callable<Integer> {
+  @Option(
+      names = "--pin",
+      paramLabel = "NAME",
+      description = "Retain a version under this name until it is unpinned.")
+  private @Nullable String pin;
+
+  @Option(
+      names = "--at",
+      paramLabel = "VERSION",
+      description = "The version to pin (default: the newest).")
+  private @Nullable Long version;
+
+  @Option(names = "--unpin", paramLabel = "NAME", description = "Remove a pin.")
+  private @Nullable String unpin;
+
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Retain the newest N versions besides the pinned ones.")
+  private @Nullable Integer keep;
+
+  @Mixin private final Connection connection = new Connection();
+
+  @Override
+  public Integer call() throws IOException {
+    try (Client client = connection.open()) {
+      if (pin != null) {
+        client.administer(
+            Call.post("/v1/pins").with("name", pin).with("version", version), Versions.class);
+      }
+      if (unpin != null) {
+        client.administer(Call.delete("/v1/pins").with("name", unpin), Versions.class);
+      }
+      if (keep != null) {
+        client.administer(Call.post("/v1/versions/keep").with("count", keep), Versions.class);
+      }
+      Terminal.table(
+          List.of("version", "committed", "pins"),
+          client.versions().versions().stream()
+              .map(v -> List.of(v.version(), v.committed(), String.join(",", v.pins())))
+              .toList());
+    }
+    return ExitCode.OK;
+  }
+}

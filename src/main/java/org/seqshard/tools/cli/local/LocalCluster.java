@@ -1,0 +1,211 @@
+package org.seqshard.tools.cli.local;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.OwnerOnly;
+import org.seqshard.common.Patience;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.server.Addresses;
+import org.seqshard.server.FolderLock;
+import org.seqshard.server.routes.ClusterStatus;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.Readiness;
+
+/** Starts and stops the node processes of one folder, one command at a time. */
+public final class LocalCluster implements AutoCloseable {
+  public static final int USUAL_PORT = 7400;
+
+  private static final Duration STARTING = Duration.ofMinutes(5);
+  private static final Duration STOPPING = Duration.ofSeconds(20);
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+
+  private final ClusterFolder folder;
+  private final FolderLock lock;
+
+  public LocalCluster(ClusterFolder folder) throws IOException {
+    this.folder = folder;
+    this.lock = new FolderLock(folder.path(), STARTING);
+  }
+
+  /**
+   * Starts those of the first nodes that are not running, and returns once they all serve.
+   *
+   * @param settings options for the node that creates the cluster, if it is new
+   */
+  public void up(int count, @Nullable Integer port, List<String> settings, boolean recover)
+      throws IOException {
+    Layout layout = prepare(count, port);
+    folder.rememberAsLast();
+    List<NodeProcess> nodes = nodes(count);
+    try (var client = new Client(layout.urls().subList(0, count), folder.token())) {
+      var readiness = new Readiness(client);
+      List<NodeProcess> started = new ArrayList<>();
+      for (NodeProcess node : nodes) {
+        if (node.running().isEmpty()) {
+          // A hundred JVMs that start at once starve the nodes that they are to join.
+          int wave = Math.max(4, CORES / 2);
+          if (started.size() >= wave) {
+            await(started.get(started.size() - wave), layout, readiness::listens);
+          }
+          List<String> more = new ArrayList<>();
+          if (node.index() == 0 && !layout.founded()) {
+            more.add("--create");
+            more.addAll(settings);
+          }
+          if (recover && started.isEmpty() && Files.exists(node.folder())) {
+            more.add("--recover");
+          }
+          start(node, layout, more);
+          started.add(node);
+        }
+      }
+      await(nodes.getFirst(), layout, readiness::serves);
+      folder.save(layout.asFounded());
+      for (NodeProcess node : nodes) {
+        await(node, layout, readiness::serves);
+      }
+    }
+  }
+
+  private Layout prepare(int count, @Nullable Integer port) throws IOException {
+    Layout layout = Layout.empty(port == null ? USUAL_PORT : port);
+    if (folder.exists() && (folder.layout().founded() || anyNodeHasRun(folder.layout()))) {
+      layout = folder.layout();
+    }
+    if (port != null && port != layout.port()) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "The cluster in %s was made with --port %d, and keeps it."
+              .formatted(folder.path(), layout.port()));
+    }
+    if (layout.founded() && !anyNodeHasRun(layout)) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "Every node's folder is gone from %s. For a new, empty cluster, remove that folder too."
+              .formatted(folder.path()));
+    }
+    layout = layout.grownTo(count);
+    for (NodeProcess node : nodes(count)) {
+      if (node.running().isEmpty()) {
+        Ports.requireFree(layout.addresses(node.index()).httpPort());
+        Ports.requireFree(layout.addresses(node.index()).peerPort());
+      }
+    }
+    if (!folder.exists()) {
+      OwnerOnly.write(folder.secretFile(), Tokens.generate() + "\n");
+      OwnerOnly.write(folder.tokenFile(), Tokens.generate() + "\n");
+    }
+    folder.save(layout);
+    return layout;
+  }
+
+  private boolean anyNodeHasRun(Layout layout) {
+    return nodes(layout.nodes()).stream().anyMatch(node -> Files.exists(node.folder()));
+  }
+
+  private void start(NodeProcess node, Layout layout, List<String> more) throws IOException {
+    Addresses addresses = layout.addresses(node.index());
+    List<String> arguments = new ArrayList<>(more);
+    arguments.add("--port=" + addresses.httpPort());
+    arguments.add("--peer-port=" + addresses.peerPort());
+    arguments.add("--secret-file=" + folder.secretFile());
+    arguments.add("--token-file=" + folder.tokenFile());
+    layout.seeds(node.index()).forEach(seed -> arguments.add("--join=" + seed));
+    // Each JVM sizes its thread pools as if the cores that it sees were its own.
+    node.start(Math.min(CORES, Math.max(2, 4 * CORES / layout.nodes())), arguments);
+    // A process shows no command line while it is turning from the shell into Java.
+    Patience.await(Duration.ofSeconds(2), () -> node.running().isPresent());
+  }
+
+  private static void await(NodeProcess node, Layout layout, Predicate<URI> stage)
+      throws IOException {
+    URI url = layout.addresses(node.index()).url();
+    boolean reached = Patience.await(STARTING, () -> stage.test(url) || node.running().isEmpty());
+    if (!reached || node.running().isEmpty()) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "Node %d %s. The end of %s:%n%s"
+              .formatted(
+                  node.index(),
+                  reached ? "has stopped" : "does not serve",
+                  node.log(),
+                  node.endOfLog()));
+    }
+  }
+
+  private static void awaitWhole(Client client) {
+    Call status = Call.get("/v1/status");
+    if (!Patience.await(
+        STARTING, () -> client.settle(status, ClusterStatus.class).problems().isEmpty())) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE, "The cluster is not whole. See \"seqshard status\".");
+    }
+  }
+
+  /** The processes of the nodes that are running. */
+  public List<ProcessHandle> processes() throws IOException {
+    return nodes(folder.layout().nodes()).stream()
+        .flatMap(node -> node.running().stream())
+        .toList();
+  }
+
+  /** Stops every node, and returns how many were running. */
+  public int down() throws IOException {
+    return stop(nodes(folder.layout().nodes()));
+  }
+
+  private static int stop(List<NodeProcess> nodes) throws IOException {
+    List<ProcessHandle> running = nodes.stream().flatMap(node -> node.running().stream()).toList();
+    running.forEach(ProcessHandle::destroy);
+    Patience.Condition<RuntimeException> gone =
+        () -> nodes.stream().allMatch(node -> node.running().isEmpty());
+    if (!Patience.await(STOPPING, gone)) {
+      running.forEach(ProcessHandle::destroyForcibly);
+      if (!Patience.await(STOPPING, gone)) {
+        throw new SeqshardException(ErrorCode.UNAVAILABLE, "Some nodes could not be stopped.");
+      }
+    }
+    for (NodeProcess node : nodes) {
+      node.forget();
+    }
+    return running.size();
+  }
+
+  /** Restarts the running nodes one by one, each only while the cluster is whole. */
+  public void restart(Consumer<Integer> afterEach) throws IOException {
+    Layout layout = folder.layout();
+    try (var client = new Client(layout.urls(), folder.token())) {
+      for (NodeProcess node : nodes(layout.nodes())) {
+        if (node.running().isPresent()) {
+          awaitWhole(client);
+          stop(List.of(node));
+          Ports.requireFree(layout.addresses(node.index()).peerPort());
+          start(node, layout, List.of());
+          await(node, layout, new Readiness(client)::serves);
+          afterEach.accept(node.index());
+        }
+      }
+      awaitWhole(client);
+    }
+  }
+
+  private List<NodeProcess> nodes(int count) {
+    return IntStream.range(0, count).mapToObj(index -> new NodeProcess(folder, index)).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

@@ -1,0 +1,236 @@
+package org.seqshard.tools.client;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.Versions;
+
+/** Calls a cluster through some of its nodes, each in turn. Thread-safe. */
+public final class Client implements AutoCloseable {
+  /** How long a change is tried again after its first failure: enough for an election and more. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private static final int WIDEST = 64;
+
+  /** The node may be the one that is cut off or busy. */
+  private static final Set<ErrorCode> ANOTHER_NODE_MAY_DO =
+      Set.of(
+          ErrorCode.UNAVAILABLE,
+          ErrorCode.NO_QUORUM,
+          ErrorCode.RANGES_UNAVAILABLE,
+          ErrorCode.OVERLOADED);
+
+  private final List<URI> nodes;
+  private final Credentials credentials;
+  private final Transport transport;
+  private final AtomicInteger turn;
+  private final Duration patience;
+  private final HashFunction preference;
+
+  public Client(List<URI> nodes, String token) {
+    this(nodes, token, null);
+  }
+
+  /** With the PEM file of the authority that signed the nodes' certificates. */
+  public Client(List<URI> nodes, String token, @Nullable Path authority) {
+    this(nodes, token, authority, PATIENCE);
+  }
+
+  Client(List<URI> nodes, String token, @Nullable Path authority, Duration patience) {
+    this.patience = patience;
+    this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
+    this.nodes = List.copyOf(nodes);
+    boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
+    this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody());
+    this.transport = new Transport(token, credentials.trust());
+    this.turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(nodes.size()));
+  }
+
+  private Client(List<URI> nodes, Client parent) {
+    this.nodes = List.copyOf(nodes);
+    this.credentials = parent.credentials;
+    this.transport = parent.transport;
+    this.turn = new AtomicInteger();
+    this.patience = parent.patience;
+    this.preference = parent.preference;
+  }
+
+  /**
+   * A client of up to 64 nodes that are up, which shares this one's connections and needs no
+   * closing. Each time they are the same, and the same is called first, so that batch after batch
+   * finds their connections open and their code compiled. If the cluster knows none of this
+   * client's URLs, as behind a tunnel, the nodes stay the same.
+   */
+  public Client widened() {
+    List<URI> up = List.of(settle(Call.get("/v1/nodes"), URI[].class));
+    Comparator<URI> order =
+        Comparator.comparingInt(node -> preference.hashUnencodedChars(node.toString()).asInt());
+    return nodes.stream().map(Client::canonical).anyMatch(up::contains)
+        ? new Client(up.stream().sorted(order).limit(WIDEST).toList(), this)
+        : this;
+  }
+
+  /** The URL as a node on this machine spells it. */
+  public static URI canonical(URI node) {
+    return URI.create(node.toString().replace("//localhost:", "//127.0.0.1:"));
+  }
+
+  public Credentials credentials() {
+    return credentials;
+  }
+
+  public List<URI> nodes() {
+    return nodes;
+  }
+
+  /** The call for a query; add format, version, timeout or search as parameters. */
+  public static Call queryCall(String sql) {
+    return new Call("POST", "/v1/query", BodyPublishers.ofString(sql));
+  }
+
+  /** The answer as TSV with a header. */
+  public Answer query(String sql) {
+    return send(queryCall(sql));
+  }
+
+  /** Sends the call to this node alone, once. */
+  public Answer send(URI node, Call call) {
+    return transport.send(node, call, SilenceWatch.LONG);
+  }
+
+  /**
+   * Sends the call to one node after another until one is available. If none gives an answer or a
+   * reason, a node that was silent gets a second, longer turn.
+   */
+  public Answer send(Call call) {
+    if (nodes.size() == 1) {
+      return transport.send(nodes.getFirst(), call, SilenceWatch.LONGEST);
+    }
+    int first = turn.getAndIncrement();
+    SeqshardException failure = null;
+    URI silent = null;
+    for (int tried = 0; ; tried++) {
+      URI node = nodes.get(Math.floorMod(first + tried, nodes.size()));
+      try {
+        // Once one node has been given up on, the machine may just be slow.
+        return transport.send(node, call, tried == 0 ? SilenceWatch.SHORT : SilenceWatch.LONG);
+      } catch (SeqshardException e) {
+        if (!ANOTHER_NODE_MAY_DO.contains(e.code())) {
+          throw e;
+        }
+        if (silent == null && e instanceof Transport.Silent) {
+          silent = node;
+        }
+        failure = moreTelling(failure, e);
+      }
+      if (tried + 1 == nodes.size()) {
+        if (silent == null || failure.code() != ErrorCode.UNAVAILABLE) {
+          throw failure;
+        }
+        return transport.send(silent, call, SilenceWatch.LONGEST);
+      }
+    }
+  }
+
+  /** Sends a call that is safe to repeat until a node answers it or patience ends. */
+  public <T> T settle(Call call, Class<T> reply) {
+    return settle(() -> call, reply);
+  }
+
+  /**
+   * Settles a purge, a drain, or a change of users or retained versions. A try that is given up on,
+   * and that a node reads later, undoes nothing newer.
+   */
+  public <T> T administer(Call call, Class<T> reply) {
+    return settle(() -> call.with("since_index", versions().index()), reply);
+  }
+
+  public Versions versions() {
+    return send(Call.get("/v1/versions")).json(Versions.class);
+  }
+
+  private <T> T settle(Supplier<Call> call, Class<T> reply) {
+    var retries = retries();
+    while (true) {
+      try {
+        return send(call.get()).json(reply);
+      } catch (Transport.NotSent noNodeRuns) {
+        throw noNodeRuns;
+      } catch (SeqshardException e) {
+        retries.pauseOrThrow(e);
+      }
+    }
+  }
+
+  /** Makes the change, or finds that it was made. Throws OUTCOME_UNKNOWN if neither is certain. */
+  public Outcome commit(Change change) {
+    Call call = Call.post("/v1/changes", change);
+    var retries = retries();
+    boolean inDoubt = false;
+    int unreached = 0;
+    for (int at = turn.getAndIncrement(); ; at++) {
+      URI node = nodes.get(Math.floorMod(at, nodes.size()));
+      boolean sent = false;
+      try {
+        // If this try is given up on and a node reads it later, it must not undo newer changes.
+        Call fenced = call.with("since", newestVersion(node));
+        sent = true;
+        return send(node, fenced).json(Outcome.class);
+      } catch (Transport.NotSent e) {
+        if (++unreached % nodes.size() == 0) {
+          retries.pauseOrThrow(inDoubt ? unknown(e) : e);
+        }
+      } catch (SeqshardException e) {
+        inDoubt |=
+            sent && (e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.UNAVAILABLE);
+        retries.pauseOrThrow(inDoubt && e.code().httpStatus() == 503 ? unknown(e) : e);
+      }
+    }
+  }
+
+  private long newestVersion(URI node) {
+    return send(node, Call.get("/v1/versions")).json(Versions.class).versions().getLast().version();
+  }
+
+  Retries retries() {
+    return new Retries(patience);
+  }
+
+  static SeqshardException unknown(SeqshardException last) {
+    return new SeqshardException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "The outcome is unknown: the change was made whole or not at all. Running the same command"
+            + " again settles it. The last failure was: "
+            + last.getMessage(),
+        last);
+  }
+
+  /** A node's reason tells more than another's silence. */
+  private static SeqshardException moreTelling(
+      @Nullable SeqshardException earlier, SeqshardException later) {
+    return earlier != null
+            && later.code() == ErrorCode.UNAVAILABLE
+            && !(earlier instanceof Transport.NotSent)
+        ? earlier
+        : later;
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

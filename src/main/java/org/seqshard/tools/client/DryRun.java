@@ -1,0 +1,51 @@
+package org.seqshard.tools.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.fasta.FastaSink;
+import org.seqshard.formats.regions.ContigLengths;
+import org.seqshard.formats.regions.RegionSummary;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.SampleInput;
+
+/** Reads a batch's files as a node would, with no cluster. */
+public final class DryRun {
+  private DryRun() {}
+
+  /** The first problem of every file that has one. */
+  public static List<String> problems(List<SampleInput> samples, Progress progress) {
+    int threads = Runtime.getRuntime().availableProcessors();
+    return InParallel.map(samples, threads, sample -> problems(sample, progress)).stream()
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> problems(SampleInput sample, Progress progress) {
+    List<String> problems = new ArrayList<>();
+    ContigLengths contigs = ContigLengths.ANY;
+    try {
+      contigs = ContigLengths.of(sample.name(), sample.readFasta(FastaSink.NOWHERE));
+    } catch (SeqshardException e) {
+      problems.add(e.getMessage());
+    } catch (IOException e) {
+      problems.add(Uploader.unreadable(sample.fasta(), e).getMessage());
+    }
+    for (TrackInput track : sample.tracks().values()) {
+      try {
+        RegionSummary summary = track.read(contigs, _ -> {});
+        Remarks.on(sample.name(), track.file(), summary.regions(), summary.skipped())
+            .forEach(progress::remark);
+      } catch (SeqshardException e) {
+        problems.add(e.getMessage());
+      } catch (IOException e) {
+        problems.add(Uploader.unreadable(track.file(), e).getMessage());
+      }
+    }
+    progress.sent(Loader.bytes(List.of(sample)));
+    return problems;
+  }
+}

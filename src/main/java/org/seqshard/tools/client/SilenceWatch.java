@@ -1,0 +1,90 @@
+package org.seqshard.tools.client;
+
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Gives up on calls to a node that has been paused or cut off. A commit or a query may rightly take
+ * minutes, so no time limit on the call itself could tell; a node that fails its health check can.
+ */
+final class SilenceWatch implements AutoCloseable {
+  /** The silence to bear where another node can simply be asked. */
+  static final Duration SHORT = Duration.ofSeconds(2);
+
+  /** The silence to bear where giving up loses work. */
+  static final Duration LONG = Duration.ofSeconds(10);
+
+  /** The silence to bear where giving up fails the command. */
+  static final Duration LONGEST = Duration.ofSeconds(30);
+
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  private final HttpClient http;
+  private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private final Set<URI> beingChecked = ConcurrentHashMap.newKeySet();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+
+  /** Silence is counted in ticks, so that a stall of this process is not held against a node. */
+  private record Wait(URI node, AtomicLong silentTicks, Duration silence, Runnable giveUp) {}
+
+  SilenceWatch(HttpClient http) {
+    this.http = http;
+    var _ =
+        timer.scheduleWithFixedDelay(
+            this::checkSlowNodes, TICK.toMillis(), TICK.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Watches the node until the action returned is run. */
+  Runnable watch(URI node, Duration silence, Runnable giveUp) {
+    var wait = new Wait(node, new AtomicLong(), silence, giveUp);
+    waits.add(wait);
+    return () -> waits.remove(wait);
+  }
+
+  private void checkSlowNodes() {
+    for (Wait wait : waits) {
+      long ticks = wait.silentTicks.getAndIncrement();
+      if (ticks > wait.silence.dividedBy(TICK)) {
+        wait.giveUp.run();
+      } else if (ticks > 0 && beingChecked.add(wait.node)) {
+        check(wait.node);
+      }
+    }
+  }
+
+  private void check(URI node) {
+    var request = HttpRequest.newBuilder(node.resolve("/health")).timeout(LONG).build();
+    var _ =
+        http.sendAsync(request, BodyHandlers.discarding())
+            .whenComplete(
+                (_, failure) -> {
+                  for (Wait wait : waits) {
+                    if (wait.node.equals(node)) {
+                      if (failure == null) {
+                        wait.silentTicks.set(0);
+                      } else if (failure.getCause() instanceof ConnectException) {
+                        // The process is gone, and its successor would pass the check for ever.
+                        wait.giveUp.run();
+                      }
+                    }
+                  }
+                  beingChecked.remove(node);
+                });
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+}

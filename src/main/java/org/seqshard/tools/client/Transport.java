@@ -1,0 +1,158 @@
+package org.seqshard.tools.client;
+
+import com.google.common.base.Enums;
+import com.google.common.base.Throwables;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+
+/** Sends one call to one node, and turns every way of failing into a SeqshardException. */
+final class Transport implements AutoCloseable {
+  private final HttpClient http;
+  private final SilenceWatch silence;
+  private final String authorization;
+  private final Executor workers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("client-", 0).factory());
+
+  /** Whether any call has had a body that is read from a stream, which may block. */
+  private volatile boolean uploaded;
+
+  private record Failure(@Nullable Map<String, Object> error) {}
+
+  Transport(String token, SSLContext trust) {
+    this.http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(5))
+            .sslContext(trust)
+            .executor(this::execute)
+            .build();
+    this.silence = new SilenceWatch(http);
+    this.authorization = "Bearer " + token;
+  }
+
+  /**
+   * The JDK's selector thread would wake a worker for every buffer of a reply, only to have it
+   * queued for the reader. Other threads' tasks may look up a name, and so are handed over.
+   */
+  private void execute(Runnable task) {
+    if (!uploaded && Thread.currentThread().getName().endsWith("SelectorManager")) {
+      task.run();
+    } else {
+      workers.execute(task);
+    }
+  }
+
+  Answer send(URI node, Call call, Duration patience) {
+    HttpResponse<InputStream> response = awaitHeaders(node, call, patience);
+    Runnable unwatch =
+        silence.watch(node, SilenceWatch.LONGEST, new Answer(node, response, () -> {})::close);
+    var answer = new Answer(node, response, unwatch);
+    if (response.statusCode() != 200) {
+      throw refusal(node, answer.json(Failure.class));
+    }
+    return answer;
+  }
+
+  private HttpResponse<InputStream> awaitHeaders(URI node, Call call, Duration patience) {
+    if (call.body().contentLength() < 0) {
+      uploaded = true;
+    }
+    // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
+    // a 100 that is over 5 s late for the reply itself, whose body then never ends.
+    var request =
+        HttpRequest.newBuilder(URI.create(node + call.target()))
+            .header("Authorization", authorization)
+            .method(call.method(), call.body())
+            .build();
+    var reply = http.sendAsync(request, BodyHandlers.ofInputStream());
+    Runnable unwatch = silence.watch(node, patience, () -> reply.cancel(true));
+    try {
+      return reply.get();
+    } catch (ExecutionException | CancellationException e) {
+      throw lostContact(node, e);
+    } catch (InterruptedException e) {
+      reply.cancel(true);
+      Thread.currentThread().interrupt();
+      throw new SeqshardException(ErrorCode.CANCELLED, "The call was interrupted.", e);
+    } finally {
+      unwatch.run();
+    }
+  }
+
+  private static SeqshardException lostContact(URI node, Exception failure) {
+    for (Throwable cause : Throwables.getCausalChain(failure)) {
+      if (cause instanceof SeqshardException fromBody) {
+        return fromBody;
+      }
+      if (cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException) {
+        return new NotSent("Cannot connect to " + node + ". Is the node running?", cause);
+      }
+      if (cause instanceof CancellationException) {
+        return new Silent(node, cause);
+      }
+      if (cause instanceof SSLHandshakeException) {
+        return new NotSent(
+            "Cannot trust %s. Give the cluster's ca.pem with --ca. (%s)"
+                .formatted(node, Throwables.getRootCause(cause).getMessage()),
+            cause);
+      }
+    }
+    return new SeqshardException(
+        ErrorCode.UNAVAILABLE,
+        "Lost contact with %s. (%s)".formatted(node, Throwables.getRootCause(failure).getMessage()),
+        failure);
+  }
+
+  private static SeqshardException refusal(URI node, Failure failure) {
+    if (failure.error == null) {
+      return new SeqshardException(ErrorCode.UNAVAILABLE, node + " refused without a reason.");
+    }
+    var details = new HashMap<>(failure.error);
+    ErrorCode code =
+        Enums.getIfPresent(ErrorCode.class, String.valueOf(details.remove("code")))
+            .or(ErrorCode.INTERNAL);
+    return new SeqshardException(code, String.valueOf(details.remove("message")), details, null);
+  }
+
+  @Override
+  public void close() {
+    silence.close();
+    http.shutdownNow();
+  }
+
+  /** The node was given up on, and may only have been slow. */
+  static final class Silent extends SeqshardException {
+    private static final long serialVersionUID = 1;
+
+    Silent(URI node, Throwable cause) {
+      super(ErrorCode.UNAVAILABLE, "Lost contact with " + node + ", which has gone silent.", cause);
+    }
+  }
+
+  /** A failure that the node cannot have acted on. */
+  static final class NotSent extends SeqshardException {
+    private static final long serialVersionUID = 1;
+
+    NotSent(String message, Throwable cause) {
+      super(ErrorCode.UNAVAILABLE, message, cause);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package org.seqshard.tools.synth;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+
+/** Draws motifs that a cohort is likely to hold, on either strand. Thread-safe. */
+public final class Motifs {
+  public static final int LENGTH = 24;
+
+  private static final int MOST_TRIES = 1000;
+
+  private final Cohort cohort;
+  private final int samples;
+
+  /** Among unrelated genomes a motif comes from one of the first so many samples. */
+  public Motifs(Cohort cohort, int samples) {
+    this.cohort = cohort;
+    this.samples = samples;
+  }
+
+  /** Text that the ancestor has once, anywhere. */
+  public String singleCopy(SplittableRandom random) {
+    Ancestor ancestor = ancestor(random);
+    return unique(ancestor, List.of(Stretch.forward(0, ancestor.bases)), random);
+  }
+
+  /** Text that the ancestor has once, inside a gene or a promoter. */
+  public String singleCopyIn(String track, SplittableRandom random) {
+    Ancestor ancestor = ancestor(random);
+    Features features = ancestor.features;
+    return unique(
+        ancestor, track.equals(Cohort.GENE) ? features.genes() : features.promoters(), random);
+  }
+
+  /** Part of the Alu-like or the L1-like consensus. */
+  public String repeat(SplittableRandom random) {
+    RepeatFamilies families = ancestor(random).families;
+    byte[] consensus = random.nextBoolean() ? families.alu : families.l1;
+    return motif(consensus, random.nextInt(consensus.length - LENGTH + 1), random);
+  }
+
+  /** The motif with up to so many letters changed. */
+  public static String altered(String motif, int changes, SplittableRandom random) {
+    byte[] letters = motif.getBytes(US_ASCII);
+    for (int i = 0; i < changes; i++) {
+      int at = random.nextInt(letters.length);
+      letters[at] = Letters.substitute(letters[at], random.nextInt(3));
+    }
+    return new String(letters, US_ASCII);
+  }
+
+  public static String random(SplittableRandom random) {
+    return new String(Letters.random(random, LENGTH), US_ASCII);
+  }
+
+  private Ancestor ancestor(SplittableRandom random) {
+    return cohort.ancestor(random.nextInt(samples));
+  }
+
+  private static String unique(Ancestor ancestor, List<Stretch> places, SplittableRandom random) {
+    for (int tries = 0; tries < MOST_TRIES; tries++) {
+      Stretch place = places.get(random.nextInt(places.size()));
+      long start = place.from() + random.nextLong(place.length() - LENGTH + 1);
+      byte[] text = ancestor.text((int) (start / Ancestor.BLOCK_BASES));
+      int offset = (int) (start % Ancestor.BLOCK_BASES);
+      if (offset + LENGTH <= text.length && isUnique(text, offset)) {
+        return motif(text, offset, random);
+      }
+    }
+    throw new IllegalStateException("the genome is too small to have single-copy text there");
+  }
+
+  /** Every repeat is in lower case. */
+  private static boolean isUnique(byte[] text, int offset) {
+    for (int i = offset; i < offset + LENGTH; i++) {
+      if ((text[i] & Letters.LOWER_CASE) != 0 || text[i] == 'N') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String motif(byte[] text, int offset, SplittableRandom random) {
+    byte[] letters = Arrays.copyOfRange(text, offset, offset + LENGTH);
+    return new String(random.nextBoolean() ? letters : Letters.reverseComplement(letters), US_ASCII)
+        .toUpperCase(Locale.ROOT);
+  }
+}

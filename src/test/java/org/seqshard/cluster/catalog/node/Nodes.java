@@ -1,0 +1,251 @@
+package org.seqshard.cluster.catalog.node;
+
+import static org.junit.jupiter.api.Assertions.fail;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Security;
+import org.seqshard.tools.cli.local.Ports;
+import org.seqshard.wire.CatalogPeerGrpc;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Settings;
+
+/** Catalogs with real Ratis servers, sockets and folders in one process, and ways to hurt them. */
+final class Nodes implements AutoCloseable {
+  private static final Duration GIVE_UP = Duration.ofSeconds(90);
+  private static final Duration LOST_AFTER = Duration.ofSeconds(5);
+
+  private final Path root;
+  private final Security security = new Security(Tokens.generate(), false);
+  private final List<String> names = new ArrayList<>();
+  private final Map<Integer, Node> running = new ConcurrentHashMap<>();
+  private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, ClientInterceptor> fetchFaults = new ConcurrentHashMap<>();
+  private boolean founderHasSeeds = true;
+
+  private record Node(ClusterCatalog catalog, RpcServer server, Peers peers) {}
+
+  /** Node 0 is told to found the cluster at every start, as a careless unit file would. */
+  Nodes(Path root, int count) {
+    this(root, count, count);
+  }
+
+  Nodes(Path root, int count, int started) {
+    this.root = root;
+    int port = Ports.freeBlock(count);
+    IntStream.range(0, count).forEach(node -> names.add("127.0.0.1:" + (port + node)));
+    start(Arrays.copyOf(all(), started));
+  }
+
+  int[] all() {
+    return IntStream.range(0, names.size()).toArray();
+  }
+
+  String name(int node) {
+    return names.get(node);
+  }
+
+  Path folder(int node) {
+    return root.resolve("node-" + node);
+  }
+
+  ClusterCatalog at(int node) {
+    return running.get(node).catalog();
+  }
+
+  Optional<ClusterCatalog> find(int node) {
+    return Optional.ofNullable(running.get(node)).map(Node::catalog);
+  }
+
+  void start(int... nodes) {
+    Arrays.stream(nodes).mapToObj(n -> launch(n, false)).toList().forEach(CompletableFuture::join);
+  }
+
+  /** Completes when the node has joined. */
+  CompletableFuture<Void> launch(int node, boolean recover) {
+    var founding = new NodeConfig.Founding(Settings.newBuilder().setMinCopies(2).build(), "token");
+    var config =
+        new NodeConfig(
+            folder(node),
+            name(node),
+            "",
+            "",
+            node == 0 && !founderHasSeeds ? List.of() : names.subList(0, Math.min(names.size(), 5)),
+            Optional.of(founding).filter(_ -> node == 0),
+            recover);
+    var peers =
+        new Peers(security) {
+          @Override
+          public Channel channel(String to) {
+            boolean cut = cuts.contains(List.of(node, names.indexOf(to)));
+            var fault = cut ? new BlackHole() : fetchFaults.get(names.indexOf(to));
+            return fault == null
+                ? super.channel(to)
+                : ClientInterceptors.intercept(super.channel(to), fault);
+          }
+        };
+    var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER);
+    int port = Integer.parseInt(name(node).substring(name(node).indexOf(':') + 1));
+    Ports.requireFree(port);
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    running.put(
+        node, new Node(catalog, RpcServer.start(address, security, catalog.services()), peers));
+    return CompletableFuture.runAsync(catalog::join, Thread::startVirtualThread)
+        .orTimeout(GIVE_UP.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** The network goes first, so the nodes tell nobody anything as they stop. */
+  void kill(int... nodes) {
+    List<Node> dying = Arrays.stream(nodes).mapToObj(running::remove).toList();
+    dying.forEach(node -> node.peers().close());
+    dying.forEach(node -> node.server().close());
+    dying.parallelStream().forEach(node -> node.catalog().close());
+  }
+
+  /** From its next start, the founder knows of no other node. */
+  void takeFoundersSeeds() {
+    founderHasSeeds = false;
+  }
+
+  void cutOneWay(int from, int to) {
+    cuts.add(List.of(from, to));
+  }
+
+  void isolate(int node) {
+    for (int other : all()) {
+      if (other != node) {
+        cutOneWay(node, other);
+        cutOneWay(other, node);
+      }
+    }
+  }
+
+  /** The node answers every call but those for changes, which fail at once or hang. */
+  void spoilFetchesFrom(int node, boolean hang) {
+    fetchFaults.put(
+        node,
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            if (!method.equals(CatalogPeerGrpc.getChangesMethod())) {
+              return next.newCall(method, options);
+            }
+            var limited = hang ? options : options.withDeadlineAfter(Duration.ZERO);
+            return new BlackHole().interceptCall(method, limited, next);
+          }
+        });
+  }
+
+  void heal() {
+    fetchFaults.clear();
+    cuts.clear();
+  }
+
+  void wipe(int node) throws IOException {
+    MoreFiles.deleteRecursively(folder(node));
+  }
+
+  /** Copies a stopped node's folder aside. */
+  Path save(int node) throws IOException {
+    Path copy = Files.createTempDirectory(root, "saved").resolve("folder");
+    try (var paths = Files.walk(folder(node))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(folder(node).relativize(path)));
+      }
+    }
+    return copy;
+  }
+
+  void rollBack(int node, Path saved) throws IOException {
+    wipe(node);
+    Files.move(saved, folder(node));
+  }
+
+  int leader() {
+    while (true) {
+      await(() -> running.values().stream().anyMatch(node -> node.catalog().isLeader()));
+      var found = running.keySet().stream().filter(node -> at(node).isLeader()).findAny();
+      if (found.isPresent()) {
+        return found.get();
+      }
+    }
+  }
+
+  Outcome tryCommit(int node) {
+    var commit = CommitVersion.newBuilder().setParentVersion(at(node).current().version());
+    return at(node).submit(Command.newBuilder().setCommitVersion(commit));
+  }
+
+  /** Makes one more version through the node, and returns it. */
+  long commit(int node) {
+    read(node);
+    return tryCommit(node).orThrow().version();
+  }
+
+  long read(int node) {
+    try (StateHold pin = at(node).pin()) {
+      return pin.state().version();
+    }
+  }
+
+  static void await(BooleanSupplier condition) {
+    long began = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - began > GIVE_UP.toNanos()) {
+        fail("the condition never held");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
+
+  @Override
+  public void close() {
+    kill(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  /** Sends nothing, and lets the call run into its deadline. */
+  private static final class BlackHole implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+        @Override
+        public void sendMessage(Q message) {}
+
+        @Override
+        public void halfClose() {}
+      };
+    }
+  }
+}

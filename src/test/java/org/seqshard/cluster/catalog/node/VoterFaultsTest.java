@@ -1,0 +1,319 @@
+package org.seqshard.cluster.catalog.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.seqshard.cluster.catalog.node.Nodes.await;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.raft.Seat;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.DrainNode;
+import org.seqshard.wire.RemoveNode;
+import org.seqshard.wire.SampleRecord;
+
+/** These mostly wait for elections and leases, so they run side by side. */
+@Execution(ExecutionMode.CONCURRENT)
+class VoterFaultsTest {
+  @TempDir Path root;
+
+  private static void assertAllRead(long version, Nodes nodes, int... readers) {
+    Arrays.stream(readers).forEach(node -> assertEquals(version, nodes.read(node), "node " + node));
+  }
+
+  private static void assertNoQuorum(Nodes nodes, int node) {
+    var error = assertThrows(SeqshardException.class, () -> nodes.read(node));
+    assertEquals(ErrorCode.NO_QUORUM, error.code());
+  }
+
+  private static boolean canRead(Nodes nodes, int node) {
+    try {
+      return nodes.read(node) >= 0;
+    } catch (SeqshardException _) {
+      return false;
+    }
+  }
+
+  @Test
+  void oneNodeKeepsItsVersionsAcrossRestarts() {
+    try (var nodes = new Nodes(root, 1)) {
+      for (int version = 1; version <= 2; version++) {
+        assertEquals(version, nodes.commit(0));
+        nodes.kill(0);
+        nodes.start(0);
+        assertAllRead(version, nodes, 0);
+      }
+    }
+  }
+
+  @Test
+  void rolledBackVoterCannotEraseVersionsWithALaggingOne() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.kill(1);
+      Path old = nodes.save(1);
+      nodes.start(1);
+      nodes.isolate(2);
+      nodes.commit(0);
+      long acknowledged = nodes.commit(0);
+      nodes.kill(0, 1);
+      nodes.rollBack(1, old);
+      nodes.heal();
+
+      var rolledBack = nodes.launch(1, false);
+      assertNoQuorum(nodes, 2);
+      assertTrue(nodes.tryCommit(2) instanceof Outcome.Refused);
+      assertFalse(rolledBack.isDone());
+
+      nodes.start(0);
+      rolledBack.join();
+      await(() -> canRead(nodes, 2));
+      assertAllRead(acknowledged, nodes, 0, 1, 2);
+      assertEquals(acknowledged + 1, nodes.commit(1));
+    }
+  }
+
+  @Test
+  void restartOfEverythingSurvivesAWipedFounder() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      long cluster = nodes.at(0).current().head().getCluster();
+      long version = nodes.commit(2);
+      nodes.kill(nodes.all());
+      nodes.wipe(0);
+      nodes.start(nodes.all());
+      assertAllRead(version, nodes, nodes.all());
+      assertEquals(cluster, nodes.at(0).current().head().getCluster());
+    }
+  }
+
+  @Test
+  void wipedFounderWithoutSeedsLearnsOfItsClusterFromItsCallers() throws IOException {
+    try (var nodes = new Nodes(root, 2)) {
+      long version = nodes.commit(1);
+      nodes.kill(0);
+      nodes.wipe(0);
+      nodes.takeFoundersSeeds();
+      nodes.start(0);
+      assertAllRead(version, nodes, nodes.all());
+    }
+  }
+
+  @Test
+  void eitherOfTwoNodesMayLoseItsFolder() throws IOException {
+    try (var nodes = new Nodes(root, 2)) {
+      for (int node : nodes.all()) {
+        long version = nodes.commit(node);
+        nodes.kill(node);
+        nodes.wipe(node);
+        nodes.start(node);
+        assertAllRead(version, nodes, nodes.all());
+      }
+    }
+  }
+
+  @Test
+  void readmittedVoterCountsWhenAnotherDies() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      for (int node : nodes.all()) {
+        nodes.kill(node);
+        long version = nodes.commit((node + 1) % 3);
+        nodes.wipe(node);
+        nodes.start(node);
+        assertAllRead(version, nodes, nodes.all());
+      }
+    }
+  }
+
+  @Test
+  void lostVoterIsReplacedAndSeenToBeDown() {
+    try (var nodes = new Nodes(root, 4)) {
+      int lost = nodes.leader();
+      int other = (lost + 1) % 4;
+      assertEquals(3, nodes.at(other).current().voters().size());
+      nodes.kill(lost);
+      await(
+          () -> {
+            List<String> voters = nodes.at(other).current().voters();
+            return voters.size() == 3 && !voters.contains(nodes.name(lost));
+          });
+      assertFalse(nodes.at(other).isUp(nodes.name(lost)));
+      assertEquals(1, nodes.commit(other));
+    }
+  }
+
+  @Test
+  void voterThatCannotWriteItsLogIsReplacedAndStillReads() throws IOException {
+    try (var nodes = new Nodes(root, 4)) {
+      int broken = nodes.leader();
+      nodes.kill(broken);
+      nodes.wipe(broken);
+      Files.createFile(Files.createDirectory(nodes.folder(broken)).resolve("seats"));
+      nodes.start(broken);
+      assertFalse(nodes.at(broken).current().voters().contains(nodes.name(broken)));
+      assertAllRead(nodes.commit(broken), nodes, nodes.all());
+    }
+  }
+
+  @Test
+  void largestCommandIsCommittedAndALargerOneRefused() {
+    try (var nodes = new Nodes(root, 2)) {
+      assertEquals(
+          1, nodes.at(1).submit(commitOf(Seat.MAX_COMMAND_BYTES - 100)).orThrow().version());
+      var refused = (Outcome.Refused) nodes.at(1).submit(commitOf(Seat.MAX_COMMAND_BYTES));
+      assertEquals(ErrorCode.TOO_LARGE, refused.code());
+      nodes.kill(nodes.all());
+      nodes.start(nodes.all());
+      assertAllRead(1, nodes, nodes.all());
+    }
+  }
+
+  private static Command.Builder commitOf(int bytes) {
+    var sample = SampleRecord.newBuilder().setDigest(ByteString.copyFrom(new byte[bytes]));
+    return Command.newBuilder().setCommitVersion(CommitVersion.newBuilder().addStarted(sample));
+  }
+
+  @Test
+  void cutOffLeaderRefusesQueriesWhileTheOthersGoOn() {
+    try (var nodes = new Nodes(root, 3)) {
+      int leader = nodes.leader();
+      nodes.read(leader);
+      nodes.isolate(leader);
+      long version = nodes.commit((leader + 1) % 3);
+      assertNoQuorum(nodes, leader);
+      nodes.heal();
+      await(() -> canRead(nodes, leader));
+      assertAllRead(version, nodes, nodes.all());
+    }
+  }
+
+  @Test
+  void leaderThatCanBeCalledButCannotCallIsReplaced() {
+    try (var nodes = new Nodes(root, 3)) {
+      int leader = nodes.leader();
+      int[] others = {(leader + 1) % 3, (leader + 2) % 3};
+      Arrays.stream(others).forEach(other -> nodes.cutOneWay(leader, other));
+      assertAllRead(nodes.commit(others[0]), nodes, others);
+    }
+  }
+
+  @Test
+  void operatorsWordRecoversFromLostVoters() {
+    try (var nodes = new Nodes(root, 3)) {
+      long version = nodes.commit(1);
+      nodes.kill(nodes.all());
+      nodes.launch(1, true).join();
+      assertEquals(version + 1, nodes.commit(1));
+      nodes.start(0, 2);
+      assertAllRead(version + 1, nodes, nodes.all());
+    }
+  }
+
+  @Test
+  void drainedLeaderHandsOverItsVoteAndCanBeRemoved() {
+    try (var nodes = new Nodes(root, 4)) {
+      int leaving = nodes.leader();
+      String name = nodes.name(leaving);
+      var catalog = nodes.at((leaving + 1) % 4);
+      var drain = DrainNode.newBuilder().setNode(name).setDraining(true);
+      catalog.submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+      await(() -> !catalog.current().voters().contains(name));
+      nodes.kill(leaving);
+      catalog
+          .submit(Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNode(name)))
+          .orThrow();
+      assertEquals(
+          catalog.current().nodes().keySet().stream().toList(), catalog.current().voters());
+    }
+  }
+
+  @Test
+  void leaderThatWasDrainedAmidCommandsCanLeadAgain() {
+    try (var nodes = new Nodes(root, 2)) {
+      int first = nodes.leader();
+      int second = 1 - first;
+      var catalog = nodes.at(second);
+      drain(nodes, first, true);
+      await(
+          () -> {
+            var _ = catalog.submit(Command.newBuilder().setRaiseFence(1));
+            return catalog.isLeader();
+          });
+
+      drain(nodes, first, false);
+      await(() -> catalog.current().voters().size() == 2);
+      drain(nodes, second, true);
+      await(nodes.at(first)::isLeader);
+
+      assertAllRead(nodes.commit(first), nodes, first, second);
+    }
+  }
+
+  private static void drain(Nodes nodes, int node, boolean draining) {
+    var drain = DrainNode.newBuilder().setNode(nodes.name(node)).setDraining(draining);
+    nodes.at(node).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+  }
+
+  /** The first five vote, the next two relay, and the rest hear the voters through those. */
+  @Test
+  void nodesThatLoseBothRelaysStillReadAndAreNotTakenForDown() {
+    try (var nodes = new Nodes(root, 13, 5)) {
+      nodes.start(5, 6);
+      nodes.start(IntStream.range(7, 13).toArray());
+      nodes.kill(5, 12);
+      nodes.isolate(6);
+      int[] rest = IntStream.range(0, 12).filter(node -> node != 5 && node != 6).toArray();
+      try (StateHold pin = nodes.at(11).pin()) {
+        assertAllRead(nodes.commit(10), nodes, rest);
+        var catalog = nodes.at(9);
+        await(() -> IntStream.of(5, 6, 12).mapToObj(nodes::name).noneMatch(catalog::isUp));
+        assertTrue(Arrays.stream(rest).mapToObj(nodes::name).allMatch(catalog::isUp));
+        assertTrue(nodes.at(0).oldestIndexInUse() <= pin.state().index());
+        assertNoQuorum(nodes, 6);
+      }
+    }
+  }
+
+  @Test
+  void nodesReadThoughRelaysPassOnLeasesButNoChanges() {
+    try (var nodes = new Nodes(root, 13, 5)) {
+      nodes.start(5);
+      nodes.start(6);
+      int[] relayed = IntStream.range(7, 13).toArray();
+      nodes.start(relayed);
+      // As if the relay had died after it forwarded the command, whose result node 7 then awaits.
+      nodes.spoilFetchesFrom(5, false);
+      assertAllRead(nodes.commit(7), nodes, relayed);
+
+      nodes.spoilFetchesFrom(5, true);
+      nodes.spoilFetchesFrom(6, true);
+      assertAllRead(nodes.commit(0), nodes, relayed);
+    }
+  }
+
+  @Test
+  void pinOnOneNodeHoldsBackCleanUpOnAnother() {
+    try (var nodes = new Nodes(root, 2)) {
+      try (StateHold pin = nodes.at(1).pin()) {
+        nodes.commit(0);
+        nodes.commit(0);
+        assertTrue(nodes.at(0).oldestIndexInUse() <= pin.state().index());
+      }
+      await(() -> nodes.at(0).oldestIndexInUse() == nodes.at(0).current().index());
+    }
+  }
+}

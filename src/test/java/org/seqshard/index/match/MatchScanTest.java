@@ -1,0 +1,200 @@
+package org.seqshard.index.match;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.index.dna.Bin;
+import org.seqshard.index.dna.BinText;
+import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.match.LoadedRanges.Track;
+import org.seqshard.index.match.RandomGenomes.Genome;
+import org.seqshard.index.range.BinRange;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.Scan;
+
+class MatchScanTest {
+  @TempDir Path folder;
+
+  static IntStream seeds() {
+    return IntStream.range(0, 12);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void seekAndScanEqualBruteForceThroughBatchesMergesAndSplits(int seed) {
+    var random = new Random(seed);
+    int halo = List.of(0, 20, 100, 2000).get(seed % 4);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), halo);
+    int binBases = List.of(25, 300, 2500).get(seed % 3);
+    var genomes = new RandomGenomes(random, 5000, binBases, 1 + random.nextInt(RandomGenomes.KEYS));
+    int ids = 0;
+    for (int generation = 0; generation < 6; generation++) {
+      Map<Integer, Genome> batch = new TreeMap<>();
+      List<Track> tracks = new ArrayList<>();
+      for (int old : loaded.genomes.keySet()) {
+        if (random.nextInt(8) == 0) {
+          String name = RandomScans.TRACKS.get(random.nextInt(2));
+          tracks.add(new Track(name, old, generation, genomes.peaks(loaded.genomes.get(old))));
+        }
+      }
+      for (int left = random.nextInt(generation == 0 ? 2 : 0, 5); left > 0; left--) {
+        Genome genome = genomes.next();
+        batch.put(ids, genome);
+        if (random.nextInt(10) > 0) {
+          tracks.add(new Track("gene", ids, generation, genome.genes()));
+          tracks.add(new Track("peak", ids, generation, genomes.peaks(genome)));
+        }
+        ids += 1 + random.nextInt(30);
+      }
+      loaded.load(batch, tracks);
+      if (generation == 3) {
+        loaded.remove(0);
+      }
+      switch (random.nextInt(6)) {
+        case 0, 1, 2 -> loaded.mergeSome(random);
+        case 3 -> loaded.split(1 + random.nextInt(RandomGenomes.KEYS));
+        case 4 -> loaded.rebuild();
+        default -> {}
+      }
+      checkScans(loaded, new RandomScans(loaded, random, halo), 6, random);
+    }
+    checkTexts(loaded);
+  }
+
+  @Test
+  void familyWithMoreBinsThanABlockHoldsIsAnsweredExactly() {
+    var random = new Random(1);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 100);
+    var genomes = new RandomGenomes(random, 400, 200, 1);
+    for (int first = 0; first < 1200; first += 400) {
+      Map<Integer, Genome> batch = new TreeMap<>();
+      IntStream.range(first, first + 400).forEach(id -> batch.put(id, genomes.next()));
+      loaded.load(batch, List.of());
+    }
+    loaded.remove(7);
+    loaded.split(1);
+
+    assertTrue(loaded.open().getFirst().text().family(0).blocks().size() > 1);
+    checkScans(loaded, new RandomScans(loaded, random, 100), 12, random);
+  }
+
+  @Test
+  void genomeLoadedAgainAddsNextToNothingToTheDictionaries() {
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0);
+    var genomes = new RandomGenomes(new Random(2), 60_000, 20_000, RandomGenomes.KEYS);
+    Map<Integer, Genome> first = new TreeMap<>();
+    IntStream.range(0, 8).forEach(id -> first.put(id, genomes.next()));
+    loaded.load(first, List.of());
+    long before = loaded.dictionaryBases();
+
+    Map<Integer, Genome> again = new TreeMap<>();
+    first.forEach((id, genome) -> again.put(id + first.size(), genome));
+    loaded.load(again, List.of());
+
+    assertTrue(before < 5 * 60_000, "eight related genomes took " + before);
+    long added = loaded.dictionaryBases() - before;
+    assertTrue(added < before / 20, "added " + added + " to " + before);
+    checkTexts(loaded);
+  }
+
+  @Test
+  void cancelledScanStopsWithItsReason() {
+    var random = new Random(3);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0);
+    loaded.load(Map.of(0, new RandomGenomes(random, 400, 200, 1).next()), List.of());
+    var scan = new RandomScans(loaded, random, 0).next().toBuilder();
+    var patterns = Pattern.of(scan.getLeftBuilder().clearFilter().getMatches());
+    var cancellation = new Cancellation();
+    cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Too late.");
+
+    var error =
+        assertThrows(
+            SeqshardException.class,
+            () ->
+                MatchScan.run(loaded.open(), scan.build(), patterns, null, cancellation, _ -> {}));
+
+    assertEquals(ErrorCode.DEADLINE_EXCEEDED, error.code());
+  }
+
+  private static void checkScans(LoadedRanges loaded, RandomScans scans, int count, Random random) {
+    List<BinRange> ranges = loaded.open();
+    for (int i = 0; i < count; i++) {
+      Scan scan = scans.next();
+      Multiset<List<Object>> expected = HashMultiset.create(new BruteForce(loaded, scan).rows());
+      List<Pattern> patterns = Pattern.of(scan.getLeft().getMatches());
+      for (long[] candidates : new long[][] {null, loaded.candidates(patterns, random)}) {
+        Multiset<List<Object>> actual = run(ranges, scan, patterns, candidates);
+        assertEquals(
+            List.of(), firstFew(Multisets.difference(expected, actual)), () -> "lost by " + scan);
+        assertEquals(
+            List.of(),
+            firstFew(Multisets.difference(actual, expected)),
+            () -> "made up by " + scan);
+      }
+    }
+  }
+
+  private static List<List<Object>> firstFew(Multiset<List<Object>> rows) {
+    return rows.stream().limit(5).toList();
+  }
+
+  private static Multiset<List<Object>> run(
+      List<BinRange> ranges, Scan scan, List<Pattern> patterns, long[] candidates) {
+    Multiset<List<Object>> rows = HashMultiset.create();
+    int keys = scan.getOutputsCount();
+    MatchScan.run(
+        ranges,
+        scan,
+        patterns,
+        candidates,
+        new Cancellation(),
+        batch -> {
+          for (int row = 0; row < batch.rows(); row++) {
+            List<Object> values = new ArrayList<>();
+            for (int column = 0; column < keys; column++) {
+              values.add(batch.columns().get(column).get(row));
+            }
+            long count =
+                scan.getMeasuresCount() == 0 ? 1 : (Long) batch.columns().get(keys).get(row);
+            assertTrue(count > 0, "a group without rows");
+            rows.add(values, (int) count);
+          }
+        });
+    return rows;
+  }
+
+  private static void checkTexts(LoadedRanges loaded) {
+    List<BinRange> ranges = loaded.open();
+    loaded.genomes.forEach(
+        (sample, genome) -> {
+          for (Bin bin : genome.bins().subList(0, Math.min(20, genome.bins().size()))) {
+            List<BinText> stored =
+                ranges.stream()
+                    .flatMap(r -> r.text(bin.key(), sample, bin.ordinal()).stream())
+                    .toList();
+            assertEquals(List.of(bin), stored.stream().map(BinText::bin).toList());
+            assertArrayEquals(genome.text(bin).gaps(), stored.getFirst().gaps());
+            assertArrayEquals(genome.text(bin).bases(), stored.getFirst().bases());
+          }
+        });
+  }
+}

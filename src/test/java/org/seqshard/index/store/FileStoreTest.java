@@ -1,0 +1,205 @@
+package org.seqshard.index.store;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.FileRef;
+
+class FileStoreTest {
+  @TempDir Path folder;
+
+  private static byte[] content() {
+    byte[] bytes = new byte[300_000];
+    new Random(1).nextBytes(bytes);
+    return bytes;
+  }
+
+  private static FileRef write(FileStore store) {
+    try (FileOutput out = store.create(FileKind.TEXT)) {
+      out.write(content());
+      return out.finish();
+    }
+  }
+
+  @Test
+  void finishedFileIsReadBackAfterRestartAndOnlyByItsOwner() throws IOException {
+    FileRef ref = write(FileStore.durable(folder));
+
+    var store = FileStore.durable(folder);
+
+    assertArrayEquals(content(), store.open(ref).readAll().toArray(FileFormat.BYTE));
+    assertEquals(
+        "rw-------",
+        PosixFilePermissions.toString(Files.getPosixFilePermissions(store.path(ref.getName()))));
+  }
+
+  @Test
+  void fileOfAnotherFormatIsKeptButNotRead() throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    var bytes = MemorySegment.ofArray(Files.readAllBytes(store.path(ref.getName())));
+    long footer = bytes.byteSize() - FileFormat.FOOTER_BYTES;
+    bytes.set(FileFormat.INT, 12, 99);
+    bytes.set(FileFormat.INT, footer, FileFormat.checksum(bytes.asSlice(0, footer)));
+    Files.write(store.path(ref.getName()), bytes.toArray(FileFormat.BYTE));
+
+    var error = assertThrows(SeqshardException.class, () -> store.open(ref));
+
+    assertTrue(error.getMessage().contains("has format 99"), error.getMessage());
+    assertThrows(SeqshardException.class, () -> store.openScattered(ref));
+    assertTrue(store.has(ref.getName()));
+  }
+
+  @Test
+  void copyEarnsTheNameOfItsOriginal() {
+    var source = FileStore.durable(folder.resolve("a"));
+    FileRef ref = write(source);
+
+    try (PendingFile copy = FileStore.durable(folder.resolve("b")).receive()) {
+      copy.write(source.open(ref).whole().asByteBuffer());
+      assertEquals(ref.getName(), copy.publish());
+    }
+  }
+
+  @Test
+  void unfinishedFileLeavesNothing() throws IOException {
+    try (FileOutput out = FileStore.durable(folder).create(FileKind.TEXT)) {
+      out.write(content());
+    }
+
+    try (var left = Files.list(folder)) {
+      assertEquals(List.of(), left.toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 64, 150_000, 300_067})
+  void damageAfterOpeningIsNoticedAtOnceAndTheFileDropped(int offset) throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    StoredFile file = store.open(ref);
+    Path path = store.path(ref.getName());
+
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[offset] ^= 1;
+    Files.write(path, bytes);
+
+    assertFalse(file.untouched());
+    var error = assertThrows(SeqshardException.class, () -> store.open(ref));
+    assertTrue(error.getMessage().contains(ref.getName()), error.getMessage());
+    assertFalse(store.has(ref.getName()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 255, 256, 257, 131_008, 131_009, 9_000_000})
+  void bodyOfAnySizePassesItsChecks(int size) {
+    var store = FileStore.scratch(folder);
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    try (FileOutput out = store.create(FileKind.TEXT)) {
+      out.write(bytes);
+
+      assertArrayEquals(bytes, store.open(out.finish()).readAll().toArray(FileFormat.BYTE));
+    }
+  }
+
+  @Test
+  void silentFlipFailsOnlyReadsOfItsBlockAndThenTheFileIsDropped() {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    StoredFile file = store.open(ref);
+
+    BitRot.flip(store.path(ref.getName()), (FileFormat.HEADER_BYTES + 1000) * 8L);
+
+    file.check(0, 768);
+    file.check(1024, 5000);
+    assertTrue(store.holds(ref));
+    var error = assertThrows(SeqshardException.class, () -> file.readLong(761));
+    assertEquals(ErrorCode.UNAVAILABLE, error.code());
+    assertFalse(store.holds(ref));
+    assertFalse(store.has(ref.getName()));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void onlyScatteredReadsGoWithoutReadAhead() throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+
+    StoredFile scattered = store.openScattered(ref);
+
+    assertArrayEquals(content(), scattered.readAll().toArray(FileFormat.BYTE));
+    assertFalse(readsAhead(scattered.readAll()));
+    assertTrue(readsAhead(scattered.readingAhead().readAll()));
+    assertTrue(readsAhead(scattered.whole()));
+    assertTrue(readsAhead(store.open(ref).readAll()));
+  }
+
+  /** The kernel marks a mapping that is read at random with the flag "rr". */
+  private static boolean readsAhead(MemorySegment firstPage) throws IOException {
+    String start = Long.toHexString(firstPage.address() & -4096) + "-";
+    return Files.readAllLines(Path.of("/proc/self/smaps")).stream()
+        .dropWhile(line -> !line.startsWith(start))
+        .filter(line -> line.startsWith("VmFlags:"))
+        .map(flags -> !flags.contains(" rr"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void queryNeedsNoWholeCheckUntilItMeetsDamage() {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    BitRot.flip(store.path(ref.getName()), (FileFormat.HEADER_BYTES + 1000) * 8L);
+
+    StoredFile file = store.openScattered(ref);
+
+    file.check(1024, 5000);
+    assertThrows(SeqshardException.class, () -> file.readingAhead().readLong(1000));
+    assertFalse(file.untouched());
+    assertThrows(SeqshardException.class, () -> store.openScattered(ref));
+    assertFalse(store.has(ref.getName()));
+
+    write(store);
+    assertArrayEquals(content(), store.openScattered(ref).readAll().toArray(FileFormat.BYTE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 150_000})
+  void queryIsRefusedAFileThatWasCutShort(int bytes) throws IOException {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    Path path = store.path(ref.getName());
+    Files.write(path, Arrays.copyOf(Files.readAllBytes(path), bytes));
+
+    var error = assertThrows(SeqshardException.class, () -> store.openScattered(ref));
+
+    assertEquals(ErrorCode.UNAVAILABLE, error.code());
+    assertFalse(store.has(ref.getName()));
+  }
+
+  @Test
+  void nameCannotLeaveTheFolder() {
+    assertThrows(SeqshardException.class, () -> FileStore.durable(folder).path("../token"));
+  }
+}

@@ -1,0 +1,181 @@
+package org.seqshard.ingest.purge;
+
+import static java.util.stream.Collectors.toSet;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.ingest.LoadCluster;
+import org.seqshard.ingest.Loads;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.FileRef;
+import org.seqshard.wire.PinVersion;
+import org.seqshard.wire.RangeKind;
+
+class PurgeTest {
+  private static final Cohort COHORT = new Cohort(CohortSpec.related(3, 20_000));
+
+  private LoadCluster cluster;
+  private Loads loads;
+
+  @BeforeEach
+  void loadThreeAndRemoveTheLast(@TempDir Path folder) {
+    cluster = new LoadCluster(folder, 3, 64);
+    loads = cluster.nodes.getFirst().loads;
+    cluster.load(COHORT.samples(0, 3));
+    remove(2);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void binFilesAreThoseOfAClusterThatNeverHadTheSample(@TempDir Path folder) {
+    assertEquals(List.of(0L, 1L, 2L), purge(false).endedVersions());
+
+    try (var innocent = new LoadCluster(folder, 3, 64)) {
+      innocent.load(COHORT.samples(0, 2));
+      assertEquals(files(innocent, RangeKind.BIN_RANGE), files(cluster, RangeKind.BIN_RANGE));
+      assertEquals(innocent.suffixEntries(), cluster.suffixEntries());
+    }
+    assertThrows(SeqshardException.class, () -> cluster.catalog.state().dataset(1));
+    cluster.load(COHORT.samples(3, 4));
+    cluster.assertTwoLiveCopies();
+    cluster.assertHoldsExactly(List.of(COHORT.sample(0), COHORT.sample(1), COHORT.sample(3)));
+  }
+
+  @Test
+  void verificationPassesOnlyOnceEveryNodeHasDeletedItsOldFiles() {
+    Change staged = cluster.upload(COHORT.samples(2, 3));
+    assertEquals(1, loads.verifyPurge(0).problems().size());
+
+    assertEquals(3, purge(false).problems().size());
+    cleanUp();
+
+    assertEquals(new PurgeReport(3, List.of(), List.of()), loads.verifyPurge(0));
+    assertEquals(new PurgeReport(3, List.of(), List.of()), purge(false));
+    var lost = assertThrows(SeqshardException.class, () -> cluster.commit(staged));
+    assertEquals(ErrorCode.UPLOAD_LOST, lost.code());
+    cluster.nodes.getLast().kill();
+    assertTrue(loads.verifyPurge(0).problems().getFirst().contains(cluster.nodes.getLast().name));
+  }
+
+  @Test
+  void pinnedVersionEndsOnlyOnRequest() {
+    pin();
+
+    var refusal = assertThrows(SeqshardException.class, () -> purge(false));
+
+    assertTrue(refusal.getMessage().contains("paper"));
+    assertEquals(3, purge(true).version());
+    assertFalse(cluster.catalog.state().head().containsPins("paper"));
+  }
+
+  @Test
+  void pinMadeJustBeforeThePurgeCommitsStopsIt() {
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.getCommitVersion().getPurge()) {
+            pin();
+          }
+        };
+
+    assertEquals(
+        ErrorCode.CONFLICT, assertThrows(SeqshardException.class, () -> purge(false)).code());
+
+    assertEquals(3, cluster.catalog.state().dataset(1).samples().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeThatWasGivenUpOnDoesNotEraseASampleRemovedLater(boolean begun) {
+    var seen = Optional.of(cluster.catalog.state().index());
+    var removed = new AtomicBoolean(!begun);
+    if (!begun) {
+      remove(1);
+    }
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("Fetch") && !removed.getAndSet(true)) {
+            remove(1);
+          }
+        };
+
+    var refusal = assertThrows(SeqshardException.class, () -> loads.purge(true, 0, seen));
+
+    assertEquals(ErrorCode.UNAVAILABLE, refusal.code());
+    assertEquals(2, cluster.catalog.state().dataset(2).samples().size());
+  }
+
+  @Test
+  void purgeTakesInARemovalAndOutlivesADeathOnTheWay(@TempDir Path folder) {
+    var struck = new AtomicBoolean();
+    var killed = new AtomicBoolean();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("Fetch") && !struck.getAndSet(true)) {
+            remove(1);
+          } else if (call.method().equals("BuildBins") && struck.get() && !killed.getAndSet(true)) {
+            cluster.nodes.getLast().kill();
+          }
+        };
+
+    assertEquals(4, purge(false).version());
+
+    assertTrue(killed.get());
+    try (var innocent = new LoadCluster(folder, 3, 64)) {
+      innocent.load(COHORT.samples(0, 1));
+      assertEquals(files(innocent, RangeKind.BIN_RANGE), files(cluster, RangeKind.BIN_RANGE));
+    }
+    cluster.assertTwoLiveCopies();
+    cluster.assertHoldsExactly(COHORT.samples(0, 1));
+  }
+
+  private PurgeReport purge(boolean endPins) {
+    return loads.purge(endPins, 0, Optional.empty());
+  }
+
+  private void pin() {
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    cluster.catalog.submit(Command.newBuilder().setPinVersion(pin)).orThrow();
+  }
+
+  private void remove(int sample) {
+    cluster.commit(new Change(null, false, List.of(Cohort.name(sample))));
+  }
+
+  private void cleanUp() {
+    for (var node : cluster.nodes) {
+      node.store.names().stream()
+          .filter(name -> !files(cluster, RangeKind.BIN_RANGE).contains(name))
+          .filter(name -> !files(cluster, RangeKind.SUFFIX_RANGE).contains(name))
+          .forEach(node.store::delete);
+    }
+  }
+
+  private static Set<String> files(LoadCluster of, RangeKind kind) {
+    return of.catalog.state().ranges(kind).stream()
+        .flatMap(range -> range.getFilesList().stream())
+        .map(FileRef::getName)
+        .collect(toSet());
+  }
+}

@@ -1,0 +1,226 @@
+package org.seqshard.query.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.columns.Column;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.query.sql.scan.ScanText;
+import org.seqshard.query.sql.shape.Shape;
+import org.seqshard.tools.reference.Reference;
+import org.seqshard.wire.Output;
+import org.seqshard.wire.Scan;
+
+/** What the planner asks of an engine, what it reuses, and what it holds. */
+class PlannerTest {
+  private static final Reference REFERENCE = new Reference(new TinyCohort(1).samples());
+  private static final String CENSUS =
+      "SELECT sample, count(*) AS hits FROM matches WHERE motif IN (%s) AND mismatches <= %d"
+          + " AND inside(locus, '%s') AND tagged(sample, '%s') GROUP BY sample";
+  private static final String MANY_ROWS = "matches WHERE motif = 'AC'";
+
+  private final ScanInterpreter engine = new ScanInterpreter(REFERENCE);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample, count(*) FROM matches WHERE motif = 'ACGT' AND mismatches < 3 AND inside(locus, 'gene') AND tagged(sample, 'lung') GROUP BY 1 => matches of [ACGT] with up to 2 mismatches where inside some gene in 3 of 5 samples [SAMPLE] [COUNT]
+          SELECT chrom_start FROM regions WHERE track = 'peak' AND (name = 'G1' OR chrom_end - chrom_start > 5) AND sample LIKE '%2' => regions of [peak] where (name in [G1] or length >= 6) in 1 of 5 samples [CHROM_START] []
+          SELECT attributes['site'], count(*) FROM samples JOIN matches USING (sample) WHERE motif = 'AC' AND attributes['site'] = 'Oslo' GROUP BY 1 => matches of [AC] with up to 0 mismatches in 2 of 5 samples [SAMPLE] [COUNT]
+          SELECT name, avg(mismatches) FROM motifs JOIN matches USING (motif) WHERE pam = 'NGG' GROUP BY 1 => matches of [ACGTA, GGNCC, ACGTACGTACGTACGT] with up to 0 mismatches before NGG in 5 of 5 samples [MOTIF, MISMATCHES] [COUNT]
+          SELECT g.name, count(*) FROM regions g, matches m WHERE inside(g.locus, m.locus) AND m.sample = g.sample AND motif = 'AC' AND track = 'gene' GROUP BY 1 => matches of [AC] with up to 0 mismatches contains regions of [gene] in 5 of 5 samples [NAME] [COUNT]
+          SELECT nearest_name(locus, 'gene', 'same'), count(*) FROM matches WHERE motif = 'AC' AND distance(locus, 'peak') < 9 GROUP BY 1 => matches of [AC] with up to 0 mismatches where within 8 of some peak with the nearest gene (same strand) in 5 of 5 samples [NAME] [COUNT]
+          SELECT covered_bases(locus) FROM regions WHERE track = 'gene' => regions of [gene] in 5 of 5 samples [] [COVERED_BASES]
+          SELECT near(locus, 'gene', 9), count(*) FROM regions WHERE track = 'peak' GROUP BY 1 => regions of [peak] where within 9 of some gene in 5 of 5 samples [] [COUNT]
+          """)
+  void theEngineDoesTheWork(String query, String lastScan) {
+    Answers.lines(Answers.PUSHED, query, engine);
+
+    Scan scan = engine.scans.getLast();
+    String rows =
+        String.join(
+            " ", ScanText.lines(scan, engine.dataset()).stream().map(String::strip).toList());
+    assertEquals(
+        lastScan,
+        rows
+            + " "
+            + scan.getOutputsList().stream().map(Output::getField).toList()
+            + " "
+            + scan.getMeasuresList());
+    assertEquals(0, engine.rowByRowCalls);
+  }
+
+  @Test
+  void referenceModeLeavesOnlyTheSearchToTheEngine() {
+    Answers.lines(Answers.UNPUSHED, CENSUS.formatted("'ACGT'", 1, "gene", "lung"), engine);
+
+    Scan scan = engine.scans.getFirst();
+    assertEquals(1, scan.getLeft().getMatches().getMaxMismatches());
+    assertEquals(engine.dataset().allIds(), Dataset.toIds(scan.getSamples()));
+    assertTrue(
+        !scan.getLeft().hasFilter() && scan.getMeasuresCount() == 0 && engine.rowByRowCalls > 0);
+  }
+
+  @Test
+  void newValuesReuseThePlanAndAreStillChecked() {
+    String around =
+        "SELECT * FROM samples LEFT JOIN (%s HAVING count(*) > 3) c USING (sample) ORDER BY hits";
+    String first = around.formatted(CENSUS.formatted("'ACGT'", 1, "gene", "lung"));
+    String second =
+        around.formatted(CENSUS.formatted("'AA', 'CC',\n'GGA'", 0, "peak", "old")) + " -- again";
+
+    assertSame(Answers.PUSHED.plan(Shape.of(first)), Answers.PUSHED.plan(Shape.of(second)));
+    assertEquals(
+        Answers.sorted(new Sql(Sql.Mode.REFERENCE), second, REFERENCE),
+        Answers.sorted(Answers.PUSHED, second, engine));
+    assertEquals(ErrorCode.UNKNOWN_NAME, failure(Answers.PUSHED, second.replace("old", "odd")));
+  }
+
+  @Test
+  void fullyPushedRowsAreNotBoxed() {
+    try (RowSource rows =
+        open(
+            Answers.PUSHED,
+            CENSUS.formatted("'AC'", 0, "gene", "lung") + " LIMIT 2",
+            new Cancellation())) {
+      List<Column> columns = rows.next().columns();
+
+      assertInstanceOf(Column.Coded.class, columns.get(0));
+      assertInstanceOf(Column.Longs.class, columns.get(1));
+      assertNull(rows.next());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sample", "lower(sample)"})
+  void limitStopsTheScan(String column) {
+    assertEquals(
+        3,
+        Answers.lines(
+                Answers.PUSHED, "SELECT " + column + " FROM " + MANY_ROWS + " LIMIT 3", engine)
+            .size());
+    assertEquals(1, engine.batchesRead);
+    assertEquals(0, engine.openScans);
+  }
+
+  @Test
+  void explainShowsOperatorsAndScansWithoutReadingRows() {
+    List<String> plan =
+        Answers.lines(
+            Answers.PUSHED,
+            "explain " + CENSUS.formatted("'ACGT'", 1, "gene", "lung") + " HAVING count(*) > 5",
+            engine);
+
+    assertEquals(
+        List.of(
+            "Filter >(count, 5)",
+            "  Scan for [sample, count]",
+            "    matches of [ACGT] with up to 1 mismatches where inside some gene",
+            "      in 3 of 5 samples",
+            "      interpreted"),
+        plan);
+    assertEquals(List.of(), engine.scans);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM %s ORDER BY locus
+          SELECT DISTINCT sample, locus::text FROM %s
+          SELECT covered_bases(locus) FROM %s
+          SELECT rank() OVER (ORDER BY locus) FROM %s
+          SELECT count(*) FROM (SELECT * FROM %1$s) a JOIN (SELECT * FROM %1$s) b ON a.locus = b.locus
+          """)
+  void operatorThatOutgrowsItsBudgetIsRefusedAndGivesItsMemoryBack(String query) {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(100_000, 200_000));
+
+    for (int i = 0; i < 3; i++) {
+      assertEquals(ErrorCode.TOO_LARGE, failure(sql, query.formatted(MANY_ROWS)));
+    }
+    assertEquals(0, engine.openScans);
+    assertEquals(
+        5,
+        Answers.lines(sql, "SELECT * FROM " + MANY_ROWS + " ORDER BY locus LIMIT 5", engine)
+            .size());
+  }
+
+  @Test
+  void queriesShareOneBudget() {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(4_000_000, 4_000_000));
+    String sort = "SELECT * FROM matches WHERE motif = 'A' ORDER BY locus";
+
+    try (RowSource unfinished = open(sql, sort, new Cancellation())) {
+      assertTrue(unfinished.next().rows() > 0);
+      assertEquals(ErrorCode.OVERLOADED, failure(sql, sort));
+    }
+    assertTrue(Answers.lines(sql, sort, engine).size() > 4096);
+  }
+
+  @Test
+  void cancellationStopsAJoinThatReadsNoScan() {
+    var cancellation = new Cancellation();
+    String endless =
+        "WITH a AS (SELECT x.sample FROM samples x, samples y, samples z) SELECT 1 FROM a, a b, a c, a d, a e";
+
+    try (RowSource rows = open(Answers.PUSHED, endless, cancellation)) {
+      rows.next();
+      cancellation.cancel(ErrorCode.CANCELLED, "The client went away.");
+      assertEquals(ErrorCode.CANCELLED, assertThrows(SeqshardException.class, rows::next).code());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          WITH a AS (SELECT * FROM %s) SELECT 1 FROM a, a b WHERE a.chrom_start + b.chrom_start < 0
+          SELECT max(chrom_end) OVER (ORDER BY locus ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM %s
+          """)
+  void workBetweenTwoRowsIsCounted(String query) {
+    var cancellation = new Cancellation();
+    cancellation.afterEachStretch(() -> cancellation.cancel(ErrorCode.CANCELLED, "A stretch."));
+
+    SeqshardException error =
+        assertThrows(
+            SeqshardException.class,
+            () -> Answers.rows(open(Answers.PUSHED, query.formatted(MANY_ROWS), cancellation)));
+
+    assertEquals(ErrorCode.CANCELLED, error.code());
+  }
+
+  @Test
+  void repeatedColumnsOfASortedTableArePlanned() {
+    String query =
+        "SELECT count(*) FROM (SELECT %s 1 FROM (VALUES (1, 1, 1, 1, 1, 1, 1, 1), (2, 2, 2, 2, 2, 2, 2, 2)) AS t(a, b, c, d, e, f, g, h) LIMIT 5)"
+            .formatted("a, b, c, d, e, f, g, h, ".repeat(12));
+
+    assertEquals(List.of("2"), Answers.lines(Answers.PUSHED, query, engine));
+  }
+
+  private RowSource open(Sql sql, String query, Cancellation cancellation) {
+    return sql.run(Query.of(query), engine, cancellation).rows();
+  }
+
+  private ErrorCode failure(Sql sql, String query) {
+    return assertThrows(SeqshardException.class, () -> Answers.lines(sql, query, engine)).code();
+  }
+}

@@ -1,0 +1,148 @@
+package org.seqshard.query.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.tools.reference.Reference;
+
+/** A mistake is an error that says what and where, and never an empty answer. */
+class RefusalTest {
+  private static final Reference REFERENCE = new Reference(new TinyCohort(1).samples());
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT smple FROM samples => column 8: There is no column "smple". Did you mean "sample"?
+          SELECT * FROM matchs => Did you mean "matches"?
+          SELECT insid(locus, 'gene') FROM regions => Did you mean "inside"?
+          SELECT * FROM matches WHERE motif = "ACGT" => Text takes single quotes
+          SELECT FROM samples => column 8: The syntax goes wrong at "FROM"
+          SELECT 'open => column 8: This quote is never closed
+          SELECT near(locus, 'gene') FROM regions => Write near(locus, 'track', bases)
+          SELECT inside(locus, 'gene', 'both') FROM regions => Only 'same' or 'opposite'
+          SELECT upper(locus) FROM regions => does not take a locus
+          SELECT * FROM samples WHERE sample = 1 => compares text with a number
+          SELECT * FROM samples WHERE bases IN ('1') => not of its column's type
+          SELECT * FROM matches => must name its motifs
+          SELECT * FROM matches WHERE motif = 'ACGT' OR strand = '+' => must name its motifs
+          SELECT * FROM matches WHERE motif = 'ACXT' => has "X" as letter 3
+          SELECT * FROM matches WHERE motif = '' => has 0 letters
+          SELECT * FROM matches WHERE motif = 'A' AND mismatches <= 11 => must bound them at 10
+          SELECT * FROM matches WHERE motif = 'A' AND mismatches <> 1 => must bound them at 10
+          SELECT * FROM (SELECT * FROM matches WHERE motif = 'A' LIMIT 5) WHERE mismatches <= 2 => must bound them at 10
+          SELECT * FROM matches WHERE motif = 'A' AND (pam = 'NGG' OR pam = 'NAG') => takes one pam
+          SELECT * FROM samples WHERE 1 = 0 AND tagged(sample, 'lng') => column 54: Version 1 has no tag "lng". Did you mean "lung"?
+          SELECT 1 FROM (SELECT sample, inside(locus, 'pek') FROM regions) LIMIT 0 => Did you mean "peak"?
+          SELECT 1 FROM (SELECT sample AS s FROM regions) WHERE s NOT IN ('S1', 's2') => Did you mean "S2"?
+          SELECT 1 FROM samples WHERE EXISTS (SELECT 1 FROM regions WHERE CASE track WHEN 'genes' THEN TRUE END) => Did you mean "gene"?
+          SELECT 1 FROM samples WHERE EXISTS (SELECT inside(locus, 'pek') FROM regions) => Did you mean "peak"?
+          SELECT 1 FROM samples s WHERE NOT EXISTS (SELECT 1 FROM regions WHERE s.sample = 's2') => Did you mean "S2"?
+          SELECT system_user => There is no column "system_user"
+          SELECT rand() => There is no function "rand"
+          DELETE FROM samples => Only SELECT
+          SELECT 1; SELECT 2 => one statement at a time
+          SELECT * FROM samples WHERE sample = ? => takes no parameters
+          SELECT locus FROM regions UNION SELECT sample FROM samples => mixes loci with other values
+          SELECT ln(bases - bases) FROM samples => logarithm of zero
+          SELECT count(DISTINCT name) OVER () FROM regions => DISTINCT does not work with OVER
+          SELECT count(*) OVER (ORDER BY chrom_start DESC RANGE 20 PRECEDING) FROM regions => needs an ascending key
+          SELECT count(*) OVER (ORDER BY score RANGE 1 PRECEDING) FROM regions => cannot be NULL
+          SELECT count(*) OVER (ORDER BY strand RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM regions => EXCLUDE is not supported
+          SELECT 1 FROM regions WHERE (name, strand) NOT IN (SELECT name, strand FROM regions) => Use EXISTS or NOT EXISTS
+          SELECT first_value(name) OVER (ORDER BY score ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM regions => Use lag or lead
+          SELECT stddev(chrom_start) OVER () FROM regions => do not work with OVER
+          SELECT var_pop(score) OVER (PARTITION BY sample) FROM regions => do not work with OVER
+          SELECT lead(score, 1, 0) OVER (ORDER BY chrom_start) FROM regions => take no default
+          SELECT lag(name, 1, '') OVER (ORDER BY chrom_start) IS NULL FROM regions => take no default
+          SELECT 1 / 0 => divides by zero
+          SELECT bases * 9223372036854775807 FROM samples => too large for its type
+          SELECT sum(x) FROM (VALUES 9223372036854775807, 1) AS t(x) => too large for its type
+          SELECT sum(x) OVER () FROM (VALUES 9223372036854775807, 1) AS t(x) => too large for its type
+          SELECT sum(4611686018427387904) FROM regions => too large for its type
+          SELECT CAST(sample AS INTEGER) FROM samples => not a number
+          SELECT (SELECT sample FROM samples) => gave several rows
+          SELECT (SELECT name FROM regions r WHERE r.sample = s.sample) FROM samples s => gave several rows
+          SELECT last_value(chrom) OVER (ORDER BY score ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM regions => Use lag or lead
+          SELECT count(DISTINCT (name, chrom)) FROM regions => one by one
+          SELECT count(*) OVER (PARTITION BY (sample, chrom)) FROM regions => one by one
+          SELECT 1 FROM regions WHERE (name, chrom) <> ('G1', 'chr1') => one by one
+          SELECT sample FROM samples a FULL JOIN samples b USING (sample) JOIN samples c USING (sample) => cannot be chained
+          SELECT (SELECT (SELECT 1 FROM samples s WHERE s.sample = r.sample) FROM regions r GROUP BY ROLLUP(r.sample)) => Put the ROLLUP in a WITH
+          SELECT 1 FROM samples a LEFT JOIN samples b ON a.bases IN (SELECT chrom_end FROM regions r WHERE r.sample = b.sample) => only one of its sides
+          SELECT bases::(1) FROM samples => column 13: A type must follow
+          """)
+  void mistakeIsExplained(String query, String explanation) {
+    for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {
+      SeqshardException error = refusal(sql, query);
+      assertEquals(400, error.code().httpStatus());
+      assertTrue(error.getMessage().contains(explanation), error.getMessage());
+    }
+  }
+
+  @Test
+  void errorPointsAtTheQueryAsTypedAndNotAtItsShape() {
+    String query =
+        "-- 'census\r\nSELECT *   FROM matches /* it's\n\n*/\tWHERE motif IN ('ACGT',\n 'GG''A') AND chrom = 'é' AND strnd = '+'";
+
+    assertEquals(Map.of("line", 5L, "column", 31), refusal(Answers.PUSHED, query).details());
+  }
+
+  @Test
+  void constantThatFailsIsTheUsersMistakeEachTime() {
+    for (int run = 0; run < 2; run++) {
+      assertEquals(ErrorCode.BAD_QUERY, refusal(Answers.PUSHED, "SELECT 2 / 0").code());
+    }
+  }
+
+  static Stream<String> tooLarge() {
+    String doublingTables =
+        IntStream.range(0, 30)
+            .mapToObj(i -> ", t%d AS (SELECT a.x FROM t%d a, t%2$d b)".formatted(i + 1, i))
+            .collect(Collectors.joining());
+    String doublingText =
+        IntStream.range(0, 40)
+            .mapToObj(i -> ", t%d AS (SELECT x || x AS x FROM t%d)".formatted(i + 1, i))
+            .collect(Collectors.joining());
+    String motifs =
+        IntStream.rangeClosed(0, Query.MAX_MOTIFS)
+            .mapToObj(i -> "'" + i + "'")
+            .collect(Collectors.joining(","));
+    return Stream.of(
+        "SELECT 1" + " ".repeat(Query.MAX_CHARS),
+        "SELECT " + "(".repeat(5000) + "1" + ")".repeat(5000),
+        "SELECT " + "1, ".repeat(10_000) + "1",
+        "SELECT name FROM regions WHERE name NOT IN (".repeat(30) + "SELECT 'a'" + ")".repeat(30),
+        "SELECT " + "NOT ".repeat(9000) + "TRUE",
+        "SELECT " + "nullif(".repeat(45) + "1" + ", 2)".repeat(45),
+        "SELECT 1 FROM samples GROUP BY " + "ROLLUP(bases), ".repeat(30) + "sample",
+        "WITH t0 AS (SELECT 1 AS x)" + doublingTables + " SELECT * FROM t30",
+        "WITH t0 AS (SELECT sample AS x FROM samples)" + doublingText + " SELECT * FROM t40",
+        "SELECT * FROM matches WHERE motif IN (" + motifs + ")");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource
+  void tooLarge(String query) {
+    assertEquals(ErrorCode.TOO_LARGE, refusal(Answers.PUSHED, query).code());
+  }
+
+  private static SeqshardException refusal(Sql sql, String query) {
+    return assertThrows(
+        SeqshardException.class, () -> Answers.lines(sql, query, new ScanInterpreter(REFERENCE)));
+  }
+}

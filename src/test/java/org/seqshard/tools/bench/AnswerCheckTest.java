@@ -1,0 +1,69 @@
+package org.seqshard.tools.bench;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.Locus;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.tools.reference.MotifSearch;
+import org.seqshard.tools.reference.Reference;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.tools.synth.Motifs;
+import org.seqshard.wire.Fit;
+import org.seqshard.wire.MatchSource;
+
+class AnswerCheckTest {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void onePassCountsWhatTheReferenceFinds(long seed) throws IOException {
+    var cohort = new Cohort(new CohortSpec(seed, 200_000, 2, seed % 2 == 0, false));
+    var traffic = new Traffic(cohort, 1, seed);
+    SampleInput sample = cohort.sample(1);
+    List<String> motifs =
+        LongStream.range(0, 400).mapToObj(n -> traffic.census(n).motif()).distinct().toList();
+    var reference = new Reference(List.of(sample));
+    var source = MatchSource.newBuilder().addAllMotifs(motifs).setMaxMismatches(2).build();
+    for (String track : List.of(Cohort.PROMOTER, Cohort.GENE)) {
+      int[] expected = new int[motifs.size()];
+      MotifSearch.run(
+          sample,
+          source,
+          hit -> {
+            var locus = new Locus(sample.name(), hit.chrom(), hit.start(), hit.end(), hit.strand());
+            boolean inside = reference.someFits(locus, track, Fit.getDefaultInstance());
+            expected[motifs.indexOf(hit.motif())] += inside ? 1 : 0;
+          });
+
+      assertArrayEquals(expected, CensusCounter.count(sample, track, motifs));
+      assertTrue(IntStream.of(expected).sum() > 50);
+    }
+  }
+
+  @Test
+  void wrongAnswersAreCaught() {
+    var cohort = new Cohort(CohortSpec.related(1, 100_000));
+    String motif = new Motifs(cohort, 1).singleCopyIn(Cohort.GENE, new SplittableRandom(1));
+    var census = new Census(Census.Kind.FRESH, motif, Cohort.GENE, List.of("trial"));
+    var check = new AnswerCheck(cohort, List.of(0));
+
+    assertEquals(-1, check.take(census, "", true));
+    assertEquals(-1, check.take(census, "sample\thits\nS00000\t1\nS00000\t1\n", true));
+    assertEquals(-1, check.take(census, "sample\thits\nS00001\t1\n", true));
+    assertEquals(1, check.take(census, "sample\thits\nS00000\t1\n", true));
+    assertEquals(new Verdict(1, 1, 1, List.of()), check.compare());
+
+    assertEquals(0, check.take(census, "sample\thits\n", true));
+    assertEquals(1, check.take(census, "sample\thits\nS00000\t2\n", true));
+    assertEquals(2, check.compare().wrong().size());
+  }
+}

@@ -1,0 +1,110 @@
+package org.seqshard.tools.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.server.TestCluster;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+
+class BackupTest {
+  private static final String HITS =
+      """
+      SELECT sample, locus, strand FROM matches
+      WHERE motif = 'ACGTTGCA' AND mismatches <= 1 AND inside(locus, 'gene')""";
+
+  private final Cohort cohort = new Cohort(CohortSpec.related(1, 30_000));
+
+  @TempDir Path folder;
+
+  @Test
+  void restoredClusterAnswersAlikeAndTakesMoreLoads() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    try (var old = new TestCluster(folder.resolve("old"), 1);
+        var fresh = new TestCluster(folder.resolve("fresh"), 3)) {
+      old.load(cohort.samples(0, 2));
+      assertEquals(ExitCode.OK, run(old, "backup", backup));
+      old.load(cohort.samples(2, 3));
+      assertEquals(ExitCode.BAD_REQUEST, run(old, "backup", backup));
+      assertEquals(ExitCode.BAD_REQUEST, run(old, "backup", old.folder(0).toString()));
+
+      damageLargestFile(Path.of(backup, "files"));
+      assertFalse(run(fresh, "restore", backup) == ExitCode.OK);
+      assertEquals(0, fresh.status().version());
+
+      assertEquals(ExitCode.OK, run(old, "backup", backup, "--update"));
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup));
+      assertEquals(2, fresh.status().version());
+      assertFalse(old.query(HITS).isEmpty());
+      assertEquals(old.query(HITS), fresh.query(HITS));
+
+      old.load(cohort.samples(3, 4));
+      assertEquals(3, fresh.load(cohort.samples(3, 4)));
+      assertEquals(old.query(HITS), fresh.query(HITS));
+      assertEquals(ExitCode.BAD_REQUEST, run(fresh, "restore", backup));
+      assertEquals(ExitCode.OK, run(fresh, "check"));
+    }
+  }
+
+  @Test
+  void tracksOfLaterVersionsInABackupNeverShow() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    String peaks = "SELECT chrom_start FROM regions WHERE track = 'peak'";
+    Files.writeString(folder.resolve("s.fa"), ">c\nACGTTGCATGCCGATAGGCTAACGACGT\n");
+    Path sheet = Files.writeString(folder.resolve("s.tsv"), "sample\tfasta\nS\ts.fa\n");
+    try (var old = new TestCluster(folder.resolve("old"), 1);
+        var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
+      assertEquals(ExitCode.OK, run(old, "load", sheet.toString()));
+      addPeak(old, 5);
+      assertEquals(ExitCode.OK, run(old, "backup", backup, "--at=1"));
+
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup));
+      addPeak(fresh, 9);
+
+      assertEquals(List.of("9"), fresh.query(peaks));
+    }
+  }
+
+  private void addPeak(TestCluster cluster, int start) throws IOException {
+    Files.writeString(folder.resolve("peak.bed"), "c\t" + start + "\t20\n");
+    Path sheet = Files.writeString(folder.resolve("a.tsv"), "sample\ttrack:peak\nS\tpeak.bed\n");
+    assertEquals(ExitCode.OK, run(cluster, "amend", sheet.toString()));
+  }
+
+  @Test
+  void checkFailsWhenTheOnlyCopyIsDamaged() throws IOException {
+    // No split may leave a larger file behind than the catalog names.
+    var settings = TestCluster.TINY.toBuilder().setMinCopies(1).setRangeBytes(1 << 30).build();
+    try (var cluster = new TestCluster(folder, 1, settings)) {
+      cluster.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(cluster, "check"));
+
+      damageLargestFile(cluster.node(0).store().folder());
+
+      assertEquals(ExitCode.FAILED, run(cluster, "check"));
+    }
+  }
+
+  private static void damageLargestFile(Path files) throws IOException {
+    try (Stream<Path> all = Files.list(files)) {
+      Path largest = all.max(Comparator.comparingLong(f -> f.toFile().length())).orElseThrow();
+      byte[] bytes = Files.readAllBytes(largest);
+      bytes[100] ^= 1;
+      Files.write(largest, bytes);
+    }
+  }
+
+  private static int run(TestCluster cluster, String... arguments) {
+    List<String> connection = List.of("--url=" + cluster.url(0), "--token=" + cluster.token());
+    return Main.run(
+        Stream.concat(Stream.of(arguments), connection.stream()).toArray(String[]::new));
+  }
+}

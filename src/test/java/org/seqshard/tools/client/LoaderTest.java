@@ -1,0 +1,244 @@
+package org.seqshard.tools.client;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Json;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.GenomeReceipt;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.text.InputFile;
+import org.seqshard.wire.PackedPiece;
+
+/** The loader against two stand-in nodes that fail as each test tells them to. */
+class LoaderTest {
+  private static final Fault HANG_UP = HttpExchange::close;
+
+  private final List<HttpServer> nodes = new ArrayList<>();
+  private final Queue<Fault> uploadFaults = new ConcurrentLinkedQueue<>();
+  private final Queue<Fault> commitFaults = new ConcurrentLinkedQueue<>();
+  private final List<Upload> uploads = new CopyOnWriteArrayList<>();
+  private final List<String> discarded = new CopyOnWriteArrayList<>();
+
+  private record Upload(int port, String text) {}
+
+  private interface Fault {
+    void strike(HttpExchange exchange) throws IOException;
+  }
+
+  @BeforeEach
+  void start() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      node.createContext("/", this::answer);
+      node.start();
+      nodes.add(node);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    nodes.forEach(node -> node.stop(0));
+  }
+
+  private List<URI> urls() {
+    return nodes.stream()
+        .map(node -> URI.create("http://127.0.0.1:" + node.getAddress().getPort()))
+        .toList();
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readAllBytes();
+    switch (exchange.getRequestURI().getPath()) {
+      case "/v1/uploads/packed-genome" -> {
+        String name =
+            PackedPiece.parseDelimitedFrom(new ByteArrayInputStream(body))
+                .getContigs(0)
+                .getHeader();
+        uploads.add(new Upload(exchange.getLocalAddress().getPort(), name));
+        replyUnless(uploadFaults.poll(), exchange, new GenomeReceipt(name, 1, 1));
+      }
+      case "/v1/versions" ->
+          reply(exchange, 200, Map.of("versions", List.of(Map.of("version", 6))));
+      case "/v1/changes" -> replyUnless(commitFaults.poll(), exchange, new Outcome(7, true));
+      case "/v1/uploads/discard" -> {
+        discarded.addAll(List.of(Json.readReply(body, String[].class)));
+        reply(exchange, 200, Map.of());
+      }
+      default -> reply(exchange, 200, urls());
+    }
+  }
+
+  private static void replyUnless(Fault fault, HttpExchange exchange, Object value)
+      throws IOException {
+    if (fault == null) {
+      reply(exchange, 200, value);
+    } else {
+      fault.strike(exchange);
+    }
+  }
+
+  private static void reply(HttpExchange exchange, int status, Object value) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(Json.write(value));
+    }
+  }
+
+  private static Fault refusal(ErrorCode code, String... uploads) {
+    var error = Map.of("code", code, "message", "No.", "uploads", uploads);
+    return exchange -> reply(exchange, code.httpStatus(), Map.of("error", error));
+  }
+
+  private static SampleInput sample(InputFile fasta) {
+    return new SampleInput(fasta.name(), List.of(), Map.of(), fasta, Map.of());
+  }
+
+  private Outcome load(Duration patience, List<SampleInput> samples) {
+    try (var client = new Client(urls().subList(0, 1), "token", null, patience)) {
+      return Loader.load(client, samples);
+    }
+  }
+
+  private Outcome load(Duration patience, String... texts) {
+    return load(
+        patience,
+        Stream.of(texts)
+            .map(text -> sample(InputFile.ofText(text, ">" + text + "\nACGT")))
+            .toList());
+  }
+
+  private Outcome load(String... texts) {
+    return load(Duration.ofMinutes(5), texts);
+  }
+
+  private long nodesUsed() {
+    return uploads.stream().map(Upload::port).distinct().count();
+  }
+
+  @Test
+  void uploadsSpreadOverNodesThatTheUserDidNotName() {
+    load("a", "b");
+
+    assertEquals(2, nodesUsed());
+  }
+
+  @Test
+  void uploadAsksForNoInterimReplyWhichCouldComeTooLate() {
+    List<String> expectations = new CopyOnWriteArrayList<>();
+    uploadFaults.add(
+        exchange -> {
+          expectations.add(String.valueOf(exchange.getRequestHeaders().get("Expect")));
+          exchange.close();
+        });
+
+    load("a");
+
+    assertEquals(List.of("null"), expectations);
+  }
+
+  @Test
+  void uploadMovesToAnotherNodeWhenItsNodeDies() {
+    uploadFaults.add(HANG_UP);
+
+    assertEquals(7, load("a").version());
+    assertEquals(2, nodesUsed());
+  }
+
+  @Test
+  void onlyWhatWasLostIsSentAgain() {
+    commitFaults.add(refusal(ErrorCode.UPLOAD_LOST, "b"));
+
+    load("a", "b", "c");
+
+    assertEquals(List.of("a", "b", "b", "c"), uploads.stream().map(Upload::text).sorted().toList());
+  }
+
+  @Test
+  void commitWhoseReplyIsLostIsSettledByRepeatingIt() {
+    commitFaults.addAll(List.of(HANG_UP, refusal(ErrorCode.NO_QUORUM)));
+
+    assertEquals(7, load("a").version());
+    assertEquals(1, uploads.size());
+  }
+
+  @Test
+  void commitThatCannotBeSettledIsCalledUnknownAndKeepsItsUploads() {
+    commitFaults.add(HANG_UP);
+
+    var failure = assertThrows(SeqshardException.class, () -> load(Duration.ZERO, "a"));
+
+    assertEquals(ErrorCode.OUTCOME_UNKNOWN, failure.code());
+    assertEquals(List.of(), discarded);
+  }
+
+  @Test
+  void refusedBatchLeavesNoUploadsBehind() {
+    commitFaults.add(refusal(ErrorCode.CONFLICT));
+
+    assertEquals(ErrorCode.CONFLICT, assertThrows(SeqshardException.class, () -> load("a")).code());
+    assertEquals(List.of("a"), discarded);
+  }
+
+  @Test
+  void fileThatFailsHalfWayIsNeverSentAsWhole() {
+    var failing =
+        new InputStream() {
+          private int left = 100;
+
+          @Override
+          public int read() throws IOException {
+            if (left-- == 0) {
+              throw new IOException("bad sector");
+            }
+            return 'A';
+          }
+
+          @Override
+          public int read(byte[] into, int from, int length) throws IOException {
+            into[from] = (byte) read();
+            return 1;
+          }
+        };
+    var samples = List.of(sample(new InputFile("a.fa", 200_000, () -> failing)));
+
+    var failure = assertThrows(SeqshardException.class, () -> load(Duration.ofMinutes(5), samples));
+
+    assertTrue(failure.getMessage().matches("a.fa: .*bad sector.*"), failure::getMessage);
+    assertEquals(List.of(), uploads);
+  }
+
+  @Test
+  void dryRunReportsEveryBadFile() {
+    var samples =
+        Stream.of(">c\nAC?\n", ">c\nACGT\n", "ACGT\n")
+            .map(text -> sample(InputFile.ofText("f" + text.length(), text)))
+            .toList();
+
+    List<String> problems = DryRun.problems(samples, Progress.SILENT);
+
+    assertEquals(List.of("f7:2", "f5:1"), problems.stream().map(p -> p.substring(0, 4)).toList());
+  }
+}
