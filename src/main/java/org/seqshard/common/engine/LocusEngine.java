@@ -17,8 +17,8 @@ public interface LocusEngine extends Engine, AutoCloseable {
   boolean someFits(Locus a, String track, Fit fit);
 
   /**
-   * The track's region at the smallest gap from the locus, on its sample's chrom. Ties go to the
-   * lowest start, then end, strand, name and type, nulls first.
+   * The track's region at the smallest gap from the locus, on its sample's chrom. Ties go to one
+   * that overlaps it, then to the lowest start, then end, strand, name and type, nulls first.
    */
   Optional<Region> nearest(Locus a, String track, Fit.Strands strands);
 

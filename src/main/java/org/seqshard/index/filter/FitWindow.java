@@ -64,6 +64,11 @@ public final class FitWindow {
     return Math.max(0, Math.max(startA - endB, startB - endA));
   }
 
+  /** What {@code nearest} minimizes: the gap, but -1 if the loci overlap and do not just touch. */
+  public static long remoteness(long startA, long endA, long startB, long endB) {
+    return Math.max(-1, Math.max(startA - endB, startB - endA));
+  }
+
   private int partnerStrands(Strand strand) {
     if (rule == Fit.Strands.ANY) {
       return EVERY_STRAND;

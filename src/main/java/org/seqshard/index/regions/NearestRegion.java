@@ -23,6 +23,7 @@ final class NearestRegion extends Row {
   private final PoolValues values = new PoolValues();
   private Row left = new Row();
   private long nameAt;
+  private long least;
 
   NearestRegion(TrackLists track, FitWindow window) {
     this.track = track;
@@ -31,16 +32,17 @@ final class NearestRegion extends Row {
 
   void find(Row row) {
     left = row;
-    distance = FitWindow.FAR;
+    least = FitWindow.FAR;
     window.aim(row.start, row.end, row.strand);
     RegionList list = track.of(row);
     if (list != null) {
       searchList(list);
-      if (distance > Math.min(row.start - list.haloStart(), list.haloEnd() - row.end)) {
+      if (least > Math.min(row.start - list.haloStart(), list.haloEnd() - row.end)) {
         searchBeyond(list);
       }
     }
-    if (distance == FitWindow.FAR) {
+    distance = Math.max(0, least);
+    if (least == FitWindow.FAR) {
       start = NONE;
       end = NONE;
       distance = NONE;
@@ -50,11 +52,11 @@ final class NearestRegion extends Row {
   /** Walks outwards from the row's end, until no further region could be as near. */
   private void searchList(RegionList list) {
     int after = list.firstStartingFrom(left.end + 1);
-    for (int i = after; i < list.size() && list.start(i) - left.end <= distance; i++) {
+    for (int i = after; i < list.size() && list.start(i) - left.end <= least; i++) {
       offer(list, i);
     }
     long longest = list.block().length.ceiling();
-    for (int i = after - 1; i >= 0 && left.start - list.start(i) - longest <= distance; i--) {
+    for (int i = after - 1; i >= 0 && left.start - list.start(i) - longest <= least; i--) {
       offer(list, i);
     }
   }
@@ -70,17 +72,18 @@ final class NearestRegion extends Row {
   private void offer(RegionList list, int region) {
     long itsStart = list.start(region);
     long itsEnd = itsStart + list.length(region);
-    if (FitWindow.gap(left.start, left.end, itsStart, itsEnd) <= distance
+    if (FitWindow.remoteness(left.start, left.end, itsStart, itsEnd) <= least
         && window.allows(list.strand(region))) {
       offer(itsStart, itsEnd, list.strand(region), list.detailAt(StoredRegion.NAME, region));
     }
   }
 
   private void offer(long itsStart, long itsEnd, int strandCode, long itsNameAt) {
-    long gap = FitWindow.gap(left.start, left.end, itsStart, itsEnd);
+    long remoteness = FitWindow.remoteness(left.start, left.end, itsStart, itsEnd);
     Strand itsStrand = Strand.ofCode(strandCode);
-    if (gap < distance || (gap == distance && winsTie(itsStart, itsEnd, itsStrand, itsNameAt))) {
-      distance = gap;
+    if (remoteness < least
+        || (remoteness == least && winsTie(itsStart, itsEnd, itsStrand, itsNameAt))) {
+      least = remoteness;
       start = itsStart;
       end = itsEnd;
       strand = itsStrand;

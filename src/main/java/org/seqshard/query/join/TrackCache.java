@@ -88,12 +88,12 @@ final class TrackCache implements AutoCloseable {
   }
 
   private static boolean isNearer(Row a, Region b, Region other) {
-    int order = Long.compare(gap(a, b), gap(a, other));
+    int order = Long.compare(remoteness(a, b), remoteness(a, other));
     return (order != 0 ? order : TIES.compare(b, other)) < 0;
   }
 
-  private static long gap(Row a, Region b) {
-    return FitWindow.gap(a.start, a.end, b.start(), b.end());
+  private static long remoteness(Row a, Region b) {
+    return FitWindow.remoteness(a.start, a.end, b.start(), b.end());
   }
 
   private Row row(Locus locus) {

@@ -13,7 +13,7 @@ final class Geometry {
         switch (fit.getRelation()) {
           case INSIDE -> b.start() <= a.start() && a.end() <= b.end();
           case CONTAINS -> a.start() <= b.start() && b.end() <= a.end();
-          case OVERLAPPING -> a.start() < b.end() && b.start() < a.end();
+          case OVERLAPPING -> overlap(a, b);
           case NEAR -> gap(a, b) <= fit.getDistance();
           case UNRECOGNIZED -> throw new IllegalArgumentException("unknown relation");
         };
@@ -21,6 +21,10 @@ final class Geometry {
         && strandsFit(a.strand(), fit.getStrands(), b.strand())
         && a.sample().equals(b.sample())
         && a.chrom().equals(b.chrom());
+  }
+
+  static boolean overlap(Locus a, Locus b) {
+    return a.start() < b.end() && b.start() < a.end();
   }
 
   static long gap(Locus a, Locus b) {

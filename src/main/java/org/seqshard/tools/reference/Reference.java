@@ -156,6 +156,7 @@ public final class Reference implements LocusEngine {
         .filter(region -> Geometry.strandsFit(a.strand(), strands, region.strand()))
         .min(
             Comparator.<Region>comparingLong(region -> Geometry.gap(a, locus(a, region)))
+                .thenComparing(region -> !Geometry.overlap(a, locus(a, region)))
                 .thenComparing(TIES));
   }
 

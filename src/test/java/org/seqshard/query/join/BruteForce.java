@@ -105,6 +105,7 @@ final class BruteForce {
   static Optional<Region> nearest(Region a, Stream<Region> regions) {
     return regions.min(
         Comparator.<Region>comparingLong(b -> gap(a, b))
+            .thenComparing(b -> a.start() >= b.end() || b.start() >= a.end())
             .thenComparingLong(Region::start)
             .thenComparingLong(Region::end)
             .thenComparing(Region::strand)

@@ -142,6 +142,19 @@ class ReferenceTest {
         engine.nearest(locus(10, 12), "t", Fit.Strands.OPPOSITE).map(Region::name));
   }
 
+  @Test
+  void nearestPrefersAnOverlapToARegionThatOnlyTouches() {
+    var fasta = InputFile.ofText("f", ">a\n" + "A".repeat(300));
+    var engine = new Reference(List.of(sample(fasta, "a 100 200 left 0 +\na 200 300 right 0 +")));
+
+    assertEquals(
+        Optional.of("right"),
+        engine.nearest(locus(200, 201), "t", Fit.Strands.ANY).map(Region::name));
+    assertEquals(
+        Optional.of("left"),
+        engine.nearest(locus(199, 201), "t", Fit.Strands.ANY).map(Region::name));
+  }
+
   private static Locus locus(long start, long end) {
     return new Locus("s", "a", start, end, Strand.PLUS);
   }
