@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
@@ -33,6 +34,7 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration THREAD_START = Duration.ofMillis(500);
   private static final int HANDSHAKES_AT_ONCE = 64;
   private static final int MOST_KEPT_ANSWERS = 500_000;
+  private static final int CENSUSES_THAT_GUIDE_THE_DRAW = 100;
 
   private final Schedule schedule;
   private final Traffic traffic;
@@ -40,6 +42,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final NodeHealth health;
   private final List<Caller> callers = new ArrayList<>();
   private final long allRequests;
+  private final long keptOneIn;
   private final AtomicLong next = new AtomicLong();
   private final AtomicLong newestVersion = new AtomicLong();
   private final List<String> impossible = Collections.synchronizedList(new ArrayList<>());
@@ -51,9 +54,9 @@ public final class LoadGenerator implements AutoCloseable {
     this.schedule = schedule;
     List<Integer> loaded = loadedSamples(client, cohort);
     traffic = new Traffic(cohort, loaded.size(), schedule.seed());
-    Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
-    check = new AnswerCheck(cohort, loaded.stream().limit(schedule.checkedSamples()).toList());
     allRequests = schedule.requests();
+    keptOneIn = Math.ceilDiv(allRequests / schedule.share().generators() + 1, MOST_KEPT_ANSWERS);
+    check = new AnswerCheck(cohort, draw(cohort, loaded));
     health = new NodeHealth(client.credentials(), schedule.patience());
     Schedule.Share share = schedule.share();
     for (int own = 0; share.number(own) < schedule.connections(); own++) {
@@ -101,6 +104,21 @@ public final class LoadGenerator implements AutoCloseable {
     return loaded;
   }
 
+  /** Draws among the samples that some kept answer is about. Nothing would check the others. */
+  private List<Integer> draw(Cohort cohort, List<Integer> loaded) {
+    List<List<String>> selections =
+        LongStream.range(0, CENSUSES_THAT_GUIDE_THE_DRAW)
+            .map(kept -> schedule.share().number(kept * keptOneIn))
+            .filter(number -> number < allRequests)
+            .mapToObj(number -> traffic.census(number).tags())
+            .toList();
+    Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
+    return loaded.stream()
+        .filter(sample -> selections.stream().anyMatch(cohort.tags(sample)::containsAll))
+        .limit(schedule.checkedSamples())
+        .toList();
+  }
+
   /** When the first measured census of a step is due, counted from 1970. */
   public long measuredFromMicros(int step) {
     return startMicros + (schedule.stepStartNanos(step) + schedule.warmUp().toNanos()) / 1000;
@@ -146,9 +164,7 @@ public final class LoadGenerator implements AutoCloseable {
     int rows = 0;
     if (reply != null) {
       newestVersion.accumulateAndGet(reply.version(), Math::max);
-      int generators = schedule.share().generators();
-      boolean keep =
-          number / generators % Math.ceilDiv(allRequests / generators + 1, MOST_KEPT_ANSWERS) == 0;
+      boolean keep = number / schedule.share().generators() % keptOneIn == 0;
       rows = check.take(census, reply.body(), keep);
       if (rows < 0 || reply.version() < leastVersion) {
         error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";
@@ -167,11 +183,19 @@ public final class LoadGenerator implements AutoCloseable {
         error);
   }
 
-  /** Compares the run's answers with the text of the drawn samples, on all cores. */
+  /**
+   * Compares the run's answers with the text of the drawn samples, on all cores. A check that was
+   * asked for and had nothing to compare fails.
+   */
   public Verdict verify() {
     Verdict counts = check.compare();
     List<String> wrong = new ArrayList<>(impossible);
     wrong.addAll(counts.wrong());
+    if (schedule.checkedSamples() > 0 && counts.counts() == 0 && wrong.isEmpty()) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "Nothing was checked, because no census that selects a drawn sample was answered.");
+    }
     return new Verdict(counts.answers(), counts.counts(), counts.nonZero(), wrong);
   }
 

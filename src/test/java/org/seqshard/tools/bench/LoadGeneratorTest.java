@@ -54,4 +54,32 @@ class LoadGeneratorTest {
           () -> new LoadGenerator(client, new Cohort(CohortSpec.related(2, 60_000)), schedule));
     }
   }
+
+  @Test
+  void checkOfOneSampleComparesSomethingOrFails(@TempDir Path folder) throws IOException {
+    var cohort = new Cohort(CohortSpec.related(1, 60_000));
+    try (var cluster = new TestCluster(folder, 1)) {
+      Client client = cluster.client();
+      assertEquals(1, Loader.load(client, cohort.samples(0, 8)).version());
+      var _ = cluster.query(new Traffic(cohort, 8, 0).census(0).sql());
+
+      for (int seed = 1; seed <= 4; seed++) {
+        var oneCensus =
+            new Schedule(
+                List.of(1),
+                Duration.ZERO,
+                Duration.ofSeconds(1),
+                1,
+                Duration.ofSeconds(5),
+                1,
+                seed,
+                Schedule.Share.ALL);
+        try (var generator = new LoadGenerator(client, cohort, oneCensus)) {
+          assertThrows(SeqshardException.class, generator::verify);
+          generator.run(_ -> {});
+          assertEquals(1, generator.verify().counts());
+        }
+      }
+    }
+  }
 }
