@@ -7,7 +7,7 @@ import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
 import { demo, scratch, seqshard, succeed } from "./cluster.js";
 
-const { url, token, output } = await demo();
+const { dir, url, token, output } = await demo();
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? (await succeed("which", ["chromium"])).trim(),
   args: ["--disable-gpu", "--disable-quic"],
@@ -73,18 +73,49 @@ test("the census form runs the SQL that it shows, plots it and downloads it", as
   assert.equal(await readFile(await (await download).path(), "utf8"), expected);
 });
 
-test("a census can list the samples that have no hits", async () => {
+test("a census lists the samples that have no hits", async () => {
   const page = await open();
   await page
     .getByLabel("Motif")
     .fill(output.match(/motif = '(\w+)'/)[1].replace(/.{12}/, "G".repeat(12)));
   await page.getByLabel("Samples with tags").fill("lung");
-  await page.getByLabel("Include samples with no hits").check();
   await page.getByRole("button", { name: "Count hits" }).click();
 
   const zeros =
     "SELECT sample, 0 AS hits FROM samples WHERE tagged(sample, 'lung') ORDER BY sample";
   assert.equal(await shownAsTsv(page), await seqshard("query", zeros));
+});
+
+test("a median counts the samples with no hits, or is not drawn", async () => {
+  const page = await open(
+    link("SELECT sample, 1 AS hits FROM samples WHERE tagged(sample, 'lung', 'treated')"),
+  );
+  const all = page.locator("svg g").first();
+  assert.match(await all.locator("text").textContent(), /^all \(\d+ of 40\)$/);
+  assert.equal(await all.locator(".median").count(), 0);
+
+  await page.getByRole("link", { name: "Census" }).click();
+  await page.getByLabel("Motif").fill("ACGTTGCATGCCGATAGGCTAACG");
+  await page.getByRole("button", { name: "Count hits" }).click();
+  await page.getByText("all (40)").waitFor();
+  assert.equal(
+    await all.locator(".median").getAttribute("x1"),
+    await page.locator("svg .grid").first().getAttribute("x1"),
+  );
+});
+
+test("a changed form takes its old answer away", async () => {
+  const page = await open();
+  await page.getByLabel("Motif").fill("TATAWAWRGC");
+  await page.getByRole("button", { name: "Count hits" }).click();
+  await shownAsTsv(page);
+  await page.getByLabel("Mismatches").fill("1");
+  assert.ok(await page.locator("#result").isHidden());
+
+  await page.getByRole("link", { name: "Edit as SQL" }).click();
+  await shownAsTsv(page);
+  await page.getByLabel("Version").fill("1");
+  assert.ok(await page.locator("#result").isHidden());
 });
 
 test("a link repeats its query at its version, and a sample's text stays text", async () => {
@@ -105,6 +136,34 @@ test("a link repeats its query at its version, and a sample's text stays text", 
   await second.getByLabel("Find").fill("onerror");
   assert.ok((await second.locator("#sample-list tbody").innerText()).includes(markup));
   assert.equal(await second.locator("img").count(), 0);
+});
+
+test("a census does not count 0 for a sample that lacks the track", async () => {
+  const page = await open();
+  await page.getByLabel("Motif").fill("G".repeat(24));
+  await page.getByLabel("Inside track").selectOption("promoter");
+  await page.getByRole("button", { name: "Count hits" }).click();
+
+  assert.doesNotMatch(await shownAsTsv(page), /later/);
+  await page.getByText("40 rows from version 2").waitFor();
+});
+
+test("a slow download is named for the version that it holds", async () => {
+  const page = await open(`${link("SELECT count(*) AS n FROM samples")}&version=1`);
+  const first = await shownAsTsv(page);
+  const held = [];
+  await page.route(/format=csv/, (route) => held.push(route));
+  await page.getByLabel("Format").selectOption("csv");
+  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByLabel("Version").fill("2");
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.getByText("from version 2").waitFor();
+
+  const arrives = page.waitForEvent("download");
+  await held[0].continue();
+  const download = await arrives;
+  assert.equal(download.suggestedFilename(), "seqshard-version-1.csv");
+  assert.equal((await readFile(await download.path(), "utf8")).replaceAll("\r", ""), first);
 });
 
 test("a mistake in the SQL is explained", async () => {
@@ -128,4 +187,24 @@ test("the cluster page shows nodes and ranges", async () => {
   assert.equal(await page.getByRole("cell", { name: "up, voter" }).count(), 3);
   assert.ok((await page.getByRole("cell", { name: "suffix" }).count()) > 0);
   await shoot(page, "cluster");
+});
+
+test("the cluster page stops vouching for a cluster whose serving node is paused or dead", async () => {
+  const page = await open("#cluster");
+  const whole = page.getByText("The cluster is whole.");
+  const node = Number(await readFile(join(dir, "node-0.pid"), "utf8"));
+  await whole.waitFor();
+
+  process.kill(node, "SIGSTOP");
+  try {
+    await page.getByText("The node does not answer.").waitFor();
+    assert.equal(await whole.count(), 0);
+  } finally {
+    process.kill(node, "SIGCONT");
+  }
+  await whole.waitFor();
+
+  process.kill(node, "SIGKILL");
+  await page.getByText("The node cannot be reached.").waitFor();
+  assert.equal(await whole.count(), 0);
 });

@@ -31,7 +31,7 @@ const explain = (message) => (cause) => {
 };
 const broken = explain("The transfer broke, so the answer is incomplete.");
 
-export const get = async (path) => (await call(path)).json();
+export const get = async (path, signal) => (await call(path, { signal })).json();
 
 function post(sql, version, format, signal) {
   const parameters = new URLSearchParams(version ? { format, version } : { format });

@@ -2,7 +2,7 @@
 
 import { get } from "./api.js";
 import { byId, html } from "./dom.js";
-import { linkTo, run } from "./result.js";
+import { dropAnswer, linkTo, run } from "./result.js";
 
 const form = byId("census");
 const { motif, mismatches, track, tags, zeros } = form.elements;
@@ -26,11 +26,17 @@ GROUP BY sample`;
   if (!zeros.checked) {
     return `${counts} ORDER BY sample`;
   }
+  // A sample that lacks the track has no count, which is not a count of 0.
+  const asked = [
+    chosen && `tagged(s.sample, ${chosen})`,
+    track.value &&
+      `s.sample IN (SELECT sample FROM samples, UNNEST(tracks) AS t(track) WHERE track = ${literal(track.value)})`,
+  ].filter(Boolean);
   return `WITH counts AS (
   ${counts.replaceAll("\n", "\n  ")})
 SELECT s.sample, coalesce(c.hits, 0) AS hits
 FROM samples s LEFT JOIN counts c ON c.sample = s.sample
-${chosen && `WHERE tagged(s.sample, ${chosen}) `}ORDER BY s.sample`;
+${asked.length > 0 ? `WHERE ${asked.join("\n  AND ")}\n` : ""}ORDER BY s.sample`;
 }
 
 /** A datalist completes the whole field, so each choice repeats the tags typed before it. */
@@ -61,8 +67,11 @@ export async function openCensus() {
   refresh();
 }
 
-form.addEventListener("input", refresh);
+form.addEventListener("input", () => {
+  dropAnswer();
+  refresh();
+});
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  run(censusSql());
+  run(censusSql(), { listsEverySample: zeros.checked });
 });

@@ -3,8 +3,11 @@
 import { call, get } from "./api.js";
 import { byId, counted, html, showError, table } from "./dom.js";
 
-const REFRESH_MILLIS = 5000;
+const REFRESH_MILLIS = 3000;
+/** A node waits 2 s for its peers' reports, and a little for the voters. */
+const PATIENCE_MILLIS = 5000;
 const page = byId("cluster");
+let asking = false;
 
 const size = (bytes) => `${(bytes / 1e6).toLocaleString("en", { maximumFractionDigits: 1 })} MB`;
 const state = (node) =>
@@ -31,14 +34,13 @@ function cancelButton(id) {
   const button = html("button", { type: "button" }, "Cancel");
   button.addEventListener("click", () =>
     call(`v1/queries?${new URLSearchParams({ id })}`, { method: "DELETE" })
-      .then(openCluster)
+      .then(refresh)
       .catch(showError),
   );
   return button;
 }
 
-export async function openCluster() {
-  const [status, queries] = await Promise.all([get("v1/status"), get("v1/queries")]);
+function draw(status, queries) {
   const scrolled = [...page.querySelectorAll(".card")].map(
     (old) => old.querySelector(".scroll")?.scrollTop,
   );
@@ -88,8 +90,38 @@ export async function openCluster() {
   });
 }
 
-setInterval(() => {
-  if (!page.hidden && !document.hidden) {
-    openCluster().then(() => showError(null), showError);
+function drawUnknown(error) {
+  page.replaceChildren(
+    html(
+      "section",
+      { class: "card" },
+      html("h2", {}, "The cluster's state is unknown"),
+      html("p", { class: "problem" }, `${location.host}, which serves this page: ${error.message}`),
+      html("p", { class: "hint" }, "This page keeps trying. Every other node has a console too."),
+    ),
+  );
+}
+
+async function refresh() {
+  if (asking || page.hidden || document.hidden) {
+    return;
   }
-}, REFRESH_MILLIS);
+  asking = true;
+  const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+  try {
+    draw(...(await Promise.all([get("v1/status", signal), get("v1/queries", signal)])));
+  } catch (error) {
+    drawUnknown(signal.aborted ? new Error("The node does not answer.") : error);
+  } finally {
+    asking = false;
+  }
+}
+
+/** What was drawn before the page went out of view may no longer be true. */
+export async function openCluster() {
+  page.replaceChildren(html("p", { class: "hint" }, "Asking the cluster…"));
+  await refresh();
+}
+
+document.addEventListener("visibilitychange", openCluster);
+setInterval(refresh, REFRESH_MILLIS);

@@ -1,7 +1,7 @@
 // The SQL editor.
 
 import { byId } from "./dom.js";
-import { run } from "./result.js";
+import { dropAnswer, run } from "./result.js";
 
 const form = byId("sql");
 const { sql, version } = form.elements;
@@ -11,13 +11,14 @@ export async function openEditor(parameters) {
   if (parameters.has("sql")) {
     sql.value = parameters.get("sql");
     version.value = parameters.get("version") ?? "";
-    await run(sql.value, version.value);
+    await run(sql.value, { version: version.value });
   }
 }
 
+form.addEventListener("input", dropAnswer);
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  run(sql.value, version.value.trim());
+  run(sql.value, { version: version.value.trim() });
 });
 form.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {

@@ -3,22 +3,25 @@
 import { html, svg } from "./dom.js";
 
 const WIDTH = 720;
-const LEFT = 170;
+const LEFT = 220;
 const RIGHT = 30;
 const ROW = 36;
 const MOST_TAGS = 12;
 const LONGEST_LABEL = 16;
 const GOLDEN_RATIO = 0.618034;
 
+/** Gives {label, points, samples} for each tag that a point has, the commonest first. */
 function groups(points, tagsOf) {
-  const byTag = new Map();
-  for (const point of points) {
-    for (const tag of tagsOf.get(point.sample) ?? []) {
-      byTag.set(tag, byTag.get(tag) ?? []);
-      byTag.get(tag).push(point);
-    }
-  }
-  return [...byTag].sort(([a, inA], [b, inB]) => inB.length - inA.length || a.localeCompare(b));
+  const pointOf = new Map(points.map((point) => [point.sample, point]));
+  const pairs = [...tagsOf].flatMap(([sample, tags]) => tags.map((tag) => ({ sample, tag })));
+  return [...Map.groupBy(pairs, (pair) => pair.tag)]
+    .map(([label, holders]) => ({
+      label,
+      points: holders.flatMap(({ sample }) => pointOf.get(sample) ?? []),
+      samples: holders.length,
+    }))
+    .filter((group) => group.points.length > 0)
+    .sort((a, b) => b.points.length - a.points.length || a.label.localeCompare(b.label));
 }
 
 function ticks(values) {
@@ -37,12 +40,17 @@ function median(points) {
   return (sorted[(sorted.length - 1) >> 1] + sorted[sorted.length >> 1]) / 2;
 }
 
-function row(label, points, y, x) {
+/** GROUP BY leaves out the samples with no hits, so the median of the rest would mislead. */
+const isPartial = ({ points, samples }) => points.length < samples;
+
+function row(members, y, x) {
+  const { label, points, samples } = members;
   const name = label.length > LONGEST_LABEL ? `${label.slice(0, LONGEST_LABEL - 1)}…` : label;
+  const count = isPartial(members) ? `${points.length} of ${samples}` : samples;
   const group = svg(
     "g",
     {},
-    svg("text", { x: LEFT - 14, y, "text-anchor": "end" }, `${name} (${points.length})`),
+    svg("text", { x: LEFT - 14, y, "text-anchor": "end" }, `${name} (${count})`),
   );
   points.forEach(({ sample, value }, i) => {
     const spread = (((0.5 + i * GOLDEN_RATIO) % 1) - 0.5) * ROW * 0.6;
@@ -54,6 +62,9 @@ function row(label, points, y, x) {
       ),
     );
   });
+  if (isPartial(members)) {
+    return group;
+  }
   const middle = x(median(points));
   group.append(
     svg("line", { class: "median", x1: middle, x2: middle, y1: y - ROW * 0.4, y2: y + ROW * 0.4 }),
@@ -61,10 +72,10 @@ function row(label, points, y, x) {
   return group;
 }
 
-/** Points are {sample, value}; tagsOf maps a sample to its tags. */
+/** Points are {sample, value}; tagsOf maps each sample that might have had one to its tags. */
 export function plot(measure, points, tagsOf) {
   const tagged = groups(points, tagsOf);
-  const rows = [["all", points], ...tagged.slice(0, MOST_TAGS)];
+  const rows = [{ label: "all", points, samples: tagsOf.size }, ...tagged.slice(0, MOST_TAGS)];
   const marks = ticks(points.map((point) => point.value));
   const x = (value) =>
     LEFT + ((WIDTH - LEFT - RIGHT) * (value - marks[0])) / (marks.at(-1) - marks[0]);
@@ -78,7 +89,10 @@ export function plot(measure, points, tagsOf) {
     ),
   ]);
   const which = tagged.length > MOST_TAGS ? `the ${MOST_TAGS} commonest tags` : "tag";
-  const caption = `${measure} per sample, by ${which}. A dot is a sample of the answer, and a bar is the median.`;
+  const gaps = rows.some(isPartial)
+    ? " A row has none if the answer lacks some of its samples, such as those with no hits."
+    : "";
+  const caption = `${measure} per sample, by ${which}. A dot is a sample of the answer, and a bar is the median.${gaps}`;
   return html(
     "figure",
     {},
@@ -86,7 +100,7 @@ export function plot(measure, points, tagsOf) {
       "svg",
       { viewBox: `0 0 ${WIDTH} ${bottom + 28}`, role: "img", "aria-label": caption },
       ...axis,
-      ...rows.map(([label, members], i) => row(label, members, (i + 0.5) * ROW, x)),
+      ...rows.map((members, i) => row(members, (i + 0.5) * ROW, x)),
     ),
     html("figcaption", {}, caption),
   );

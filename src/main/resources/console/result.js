@@ -9,9 +9,14 @@ let shown;
 
 export const linkTo = (parameters) => `#sql?${new URLSearchParams(parameters)}`;
 
-export function clearResult() {
+/** Takes away the answer, or stops its query. An error stays, to be read while it is mended. */
+export function dropAnswer() {
   running.abort();
   byId("result").hidden = true;
+}
+
+export function clearResult() {
+  dropAnswer();
   showError(null);
 }
 
@@ -22,7 +27,7 @@ function setBusy(busy) {
 }
 
 /** A plot if the answer has one row a sample and ends in a number; else nothing. */
-async function plotsOf({ names, rows, version, whole }, signal) {
+async function plotsOf({ names, rows, version, whole }, listsEverySample, signal) {
   const sample = names.indexOf("sample");
   const last = names.length - 1;
   const onePerSample = sample >= 0 && new Set(rows.map((row) => row[sample])).size === rows.length;
@@ -30,14 +35,20 @@ async function plotsOf({ names, rows, version, whole }, signal) {
     return [];
   }
   const samples = await query("SELECT sample, tags FROM samples", version, signal);
-  const tagsOf = new Map(samples.rows.map(([name, tags]) => [name, tags ? tags.split(",") : []]));
+  const listed = new Set(rows.map((row) => row[sample]));
+  const tagsOf = new Map(
+    samples.rows
+      .filter(([name]) => !listsEverySample || listed.has(name))
+      .map(([name, tags]) => [name, tags ? tags.split(",") : []]),
+  );
   const points = rows
-    .filter((row) => row[last])
+    .filter((row) => row[last] && tagsOf.has(row[sample]))
     .map((row) => ({ sample: row[sample], value: Number(row[last]) }));
   return points.length > 0 ? [plot(names[last], points, tagsOf)] : [];
 }
 
-export async function run(sql, version) {
+/** `listsEverySample` says that a sample which the answer leaves out was not asked about. */
+export async function run(sql, { version, listsEverySample = false }) {
   clearResult();
   running = new AbortController();
   const { signal } = running;
@@ -48,10 +59,9 @@ export async function run(sql, version) {
     const start = performance.now();
     const answer = await query(sql, version, signal);
     const millis = Math.round(performance.now() - start);
-    byId("answer").replaceChildren(
-      table(answer.names, answer.rows),
-      ...(await plotsOf(answer, signal)),
-    );
+    const plots = await plotsOf(answer, listsEverySample, signal);
+    signal.throwIfAborted();
+    byId("answer").replaceChildren(table(answer.names, answer.rows), ...plots);
     const size = counted(answer.rows.length, "row");
     byId("summary").textContent = answer.whole
       ? `${size} from version ${answer.version} in ${millis} ms`
@@ -69,9 +79,11 @@ export async function run(sql, version) {
 
 async function save() {
   showError(null);
+  // Another answer may be shown by the time this one has arrived.
+  const { sql, version } = shown;
   const format = byId("format").value;
-  const href = URL.createObjectURL(await download(shown.sql, shown.version, format));
-  html("a", { href, download: `seqshard-version-${shown.version}.${format}` }).click();
+  const href = URL.createObjectURL(await download(sql, version, format));
+  html("a", { href, download: `seqshard-version-${version}.${format}` }).click();
   URL.revokeObjectURL(href);
 }
 

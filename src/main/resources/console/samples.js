@@ -18,6 +18,7 @@ function draw() {
 }
 
 export async function openSamples() {
+  byId("sample-list").replaceChildren();
   samples = await query("SELECT * FROM samples ORDER BY sample");
   draw();
 }
