@@ -42,4 +42,17 @@ The commands that loaded a sample hold its name, tags and attributes. We hoped t
 | a rolling restart with no snapshot since the name left | a closed segment on every voter, since the leader sends a new member its log |
 | then a restart of everything | nothing: the new group starts from a snapshot of the present state |
 
-To do it without a restart would take a forced snapshot, then a new seat for each voter in turn or a segment for each entry. The first lowers the catalog's tolerance of faults at every purge, and the second adds a file to every command. Neither was built, and the manual names the restart. By reading, a name could also outlast that in the receipt of a refused commit, for 32,768 commands.
+To do it without a restart takes a forced snapshot, and a way to end the open segment:
+
+| option | verdict |
+| --- | --- |
+| a new seat for each voter in turn | lowers the catalog's tolerance of faults at every purge |
+| a segment for each entry | adds a file and a sync of its folder to every command |
+| encrypt records, and destroy the key | the key needs the same erasure |
+| **a filler as long as a segment, then a snapshot** | chosen: only public calls of Ratis, and nobody loses a seat |
+
+The catalog refuses a filler, so it never reaches nodes that do not vote. Segments shrank from 4 MB to 1, and one snapshot is kept in place of two; nothing ever read the older. Each voter does this by itself when it sees a purge, so one that was down or cut off needs no second `purge`. Verification does not trust the procedure: it reads the snapshots and segments, and looks for a record from before the purge. Two more places turned up on the way. A node that had voted, and restarted as a plain node, kept its old logs for ever. And one refusal quoted a sample's name, which receipts would have kept for 32,768 commands.
+
+## What counts as a loss
+
+The count first covered only samples whose text had ended, so a purge after `amend --replace` did nothing and said that all was gone. It now covers any record that lacks a track, tag or attribute of the one before. A backup says whether its source had anything to purge; if it cannot tell, the restored cluster assumes so.

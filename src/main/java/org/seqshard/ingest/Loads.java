@@ -93,6 +93,12 @@ public final class Loads implements AutoCloseable {
     this.tools = new Build.Tools(catalog, calls, couriers, mostDirect);
     this.turns = new BuildTurns(catalog, calls);
     this.holders = new UploadHolders(catalog, calls);
+    Runnable forgetStaged =
+        () -> {
+          uploads.discardAll();
+          guide.own().forget();
+        };
+    var sweeper = new Sweeper(catalog, store, forgetStaged);
     this.service =
         new IngestService(
             guide,
@@ -100,12 +106,13 @@ public final class Loads implements AutoCloseable {
             source,
             new BinBuilder(catalog, store, copy, sites, parts, workers),
             new SuffixBuilder(self, store, copy, sites, parts, workers),
-            new Sweeper(catalog, store, uploads, guide.own()),
+            sweeper,
             couriers);
     repeat(calls::cancelCallsToGoneNodes);
     repeat(turns::endAbandoned);
     repeat(sites::clearEnded);
     repeat(uploads::expire);
+    repeat(sweeper::followPurges);
   }
 
   private void repeat(Runnable chore) {

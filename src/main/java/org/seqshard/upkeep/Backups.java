@@ -72,6 +72,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
         .addAllSamples(state.dataset(version).samples())
         .setNextSampleId(state.nextSampleId())
         .setNextGeneration(state.nextGeneration())
+        .setPurged(version == state.version() && state.unpurgedSamples() == 0)
         .build();
   }
 
@@ -90,6 +91,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
               .setSettings(manifest.getSettings())
               .addAllSamples(manifest.getSamplesList())
               .setNextSampleId(manifest.getNextSampleId())
+              .setPurged(manifest.getPurged())
               .setNextGeneration(manifest.getNextGeneration());
       var assigner = new Assigner(Placement.of(state, catalog::downFor));
       for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {

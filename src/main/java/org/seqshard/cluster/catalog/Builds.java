@@ -61,15 +61,20 @@ final class Builds {
         "The change builds on version %d, but the newest is %d.",
         commit.getParentVersion(),
         draft.head.getVersion());
+    long version = commit.getParentVersion() + 1;
     if (commit.getPurge()) {
       draft.layout = Layout.of(List.of());
-      draft.head.clearVersions().clearPins().clearUnpurgedSamples();
+      draft.head.clearVersions().clearPins().clearUnpurgedSamples().setPurgedVersion(version);
     }
-    draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + commit.getEndedCount());
+    List<SampleRecord> records = changeRecords(draft.samples.records(), commit, version);
+    int losses = Losses.count(records, record -> record.getUntilVersion() == version);
+    if (losses > 0) {
+      draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + losses);
+      LateChanges.outdatePurges(draft);
+    }
     RangeChanges.addFiles(draft, commit.getAdditionsList());
     RangeChanges.create(draft, commit.getNewRangesList());
-    long version = commit.getParentVersion() + 1;
-    publish(draft, version, changeRecords(draft.samples.records(), commit, version), millis);
+    publish(draft, version, records, millis);
   }
 
   static void restore(Draft draft, RestoreVersion restore, long millis) {
@@ -92,7 +97,8 @@ final class Builds {
             .filter(r -> r.getUntilVersion() == 0 || version < r.getUntilVersion())
             .map(r -> r.toBuilder().clearUntilVersion().build())
             .toList();
-    draft.head.setUnpurgedSamples(Math.max(0, restore.getNextSampleId() - shown.size()));
+    draft.head.setUnpurgedSamples(
+        Math.max(restore.getPurged() ? 0 : 1, restore.getNextSampleId() - shown.size()));
     publish(draft, version, shown, millis);
   }
 
@@ -129,10 +135,11 @@ final class Builds {
     int nextId = draft.head.getNextSampleId();
     for (SampleRecord record : records) {
       if (record.getUntilVersion() == 0) {
+        // No name: refusals are kept in the Raft snapshots, even through a purge.
         require(
             names.add(record.getName()) && ids.add(record.getId()),
-            "Sample %s would be stored twice.",
-            record.getName());
+            "Sample %d would be stored twice.",
+            record.getId());
         nextId = Math.max(nextId, record.getId() + 1);
       }
     }

@@ -48,6 +48,9 @@ public interface Catalog {
   /** Whether this node passes on the voters' words to its squad, as far as it knows. */
   boolean isRelay();
 
+  /** Whether this node's catalog files still hold records from before the last purge. */
+  boolean holdsPurgedRecords();
+
   /** Calls the listener with new states, in order, perhaps skipping some. It must not block. */
   void onChange(Consumer<CatalogState> listener);
 }

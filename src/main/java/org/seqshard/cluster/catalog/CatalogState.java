@@ -189,6 +189,15 @@ public final class CatalogState {
     return samples.records();
   }
 
+  /**
+   * How many samples have lost something that a purge would erase. Release 0.1.0 counted only lost
+   * text, so the retained records are asked too.
+   */
+  public int unpurgedSamples() {
+    return Math.max(
+        head.getUnpurgedSamples(), Losses.count(samples(), r -> r.getUntilVersion() > 0));
+  }
+
   public int nextSampleId() {
     return head.getNextSampleId();
   }

@@ -59,6 +59,7 @@ final class Draft {
       case UNPIN_VERSION -> Retention.unpin(this, command.getUnpinVersion());
       case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions());
       case RAISE_FENCE -> head.setFence(Math.max(head.getFence(), command.getRaiseFence()));
+      case FILLER -> throw conflict("A filler changes nothing.");
       // Refusing would let this node's state part from that of nodes that know the command.
       case CHANGE_NOT_SET ->
           throw new IllegalStateException("The catalog has a newer command. Upgrade this node.");

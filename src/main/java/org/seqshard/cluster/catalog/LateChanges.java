@@ -37,17 +37,19 @@ public final class LateChanges {
             });
   }
 
+  /** A purge must not erase what was removed or replaced after its client gave up. */
+  static void outdatePurges(Draft draft) {
+    draft.head.putChangedIndexes(slot(VERSIONS), draft.head.getIndex());
+  }
+
   private static Optional<String> subject(Command command) {
     return switch (command.getChangeCase()) {
       case PUT_USER -> Optional.of("user " + command.getPutUser().getName());
       case REMOVE_USER -> Optional.of("user " + command.getRemoveUser());
       case DRAIN_NODE -> Optional.of("node " + command.getDrainNode().getNode());
       case PIN_VERSION, UNPIN_VERSION, KEEP_VERSIONS -> Optional.of(VERSIONS);
-      // A purge must not erase a sample that was removed after its client gave up.
       case COMMIT_VERSION ->
-          command.getCommitVersion().getPurge() || command.getCommitVersion().getEndedCount() > 0
-              ? Optional.of(VERSIONS)
-              : Optional.empty();
+          command.getCommitVersion().getPurge() ? Optional.of(VERSIONS) : Optional.empty();
       default -> Optional.empty();
     };
   }

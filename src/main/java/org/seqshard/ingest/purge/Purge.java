@@ -16,6 +16,7 @@ import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 import org.seqshard.wire.VersionRecord;
 
@@ -24,11 +25,11 @@ import org.seqshard.wire.VersionRecord;
  * dictionaries, so every range is built anew from the samples that remain.
  */
 public record Purge(Build.Tools tools, BuildTurns turns) {
-  /** Does only the sweep if nothing has been removed since the last purge. */
+  /** Does only the sweep if nothing has been removed or replaced since the last purge. */
   public PurgeReport run(boolean endPins, int waitSeconds, long sinceIndex) {
     var tries = new Tries(tools.catalog());
     List<Long> ended = tries.run(() -> rebuild(endPins, sinceIndex, tries));
-    return report(ended, SweepTask.newBuilder().setDropUploads(true).setWaitSeconds(waitSeconds));
+    return report(ended, SweepTask.newBuilder().setWaitSeconds(waitSeconds));
   }
 
   public PurgeReport verify(int waitSeconds) {
@@ -44,7 +45,7 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
     try (BuildTurns.Turn turn = turns.take();
         StateHold pin = catalog.pin()) {
       CatalogState parent = pin.state();
-      if (parent.head().getUnpurgedSamples() == 0) {
+      if (parent.unpurgedSamples() == 0) {
         return List.of();
       }
       requireNoPins(parent, endPins);
@@ -52,9 +53,9 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
       CommitVersion files = new Build(tools, turn.id(), parent, tries::downFor).run(task);
       CatalogState newest = catalog.current();
       requireNoPins(newest, endPins);
-      if (!newest.dataset().allIds().equals(parent.dataset().allIds())) {
+      if (newest.head().getUnpurgedSamples() != parent.head().getUnpurgedSamples()) {
         throw new SeqshardException(
-            ErrorCode.UNAVAILABLE, "A sample was removed during the purge.");
+            ErrorCode.UNAVAILABLE, "A sample or track was removed during the purge.");
       }
       var commit =
           files.toBuilder().setBuild(turn.id()).setParentVersion(newest.version()).setPurge(true);
@@ -81,9 +82,12 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
       state = pin.state();
     }
     List<String> problems = new ArrayList<>();
-    int unpurged = state.head().getUnpurgedSamples();
+    int unpurged = state.unpurgedSamples();
     if (unpurged > 0) {
-      problems.add("Samples removed or replaced since the last purge: " + unpurged + ".");
+      problems.add(
+          "Samples removed or replaced, in whole or in part, since the last purge: "
+              + unpurged
+              + ".");
     }
     SweepTask sweep = task.setIndex(state.index()).build();
     InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, sweep))
@@ -93,12 +97,14 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
 
   private Optional<String> sweep(String node, SweepTask task) {
     try {
-      int left = tools.calls().call(node, stub -> stub.sweep(task)).getOldFiles();
-      return left == 0
-          ? Optional.empty()
-          : Optional.of(
-              "%s still has %d old files, which a query or a merge may be reading."
-                  .formatted(node, left));
+      SweepResult left = tools.calls().call(node, stub -> stub.sweep(task));
+      if (left.getOldFiles() > 0) {
+        return Optional.of(
+            "%s still has %d old files, which a query or a merge may be reading."
+                .formatted(node, left.getOldFiles()));
+      }
+      return Optional.of(node + " still has records of purged samples in its catalog log.")
+          .filter(_ -> left.getOldRecords());
     } catch (SeqshardException e) {
       return Optional.of(node + " could not be checked. " + e.getMessage());
     }

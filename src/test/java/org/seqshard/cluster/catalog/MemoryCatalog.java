@@ -133,6 +133,11 @@ public final class MemoryCatalog {
     }
 
     @Override
+    public boolean holdsPurgedRecords() {
+      return false;
+    }
+
+    @Override
     public boolean isRelay() {
       return false;
     }

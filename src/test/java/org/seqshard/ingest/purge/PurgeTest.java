@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,6 +79,46 @@ class PurgeTest {
     assertEquals(ErrorCode.UPLOAD_LOST, lost.code());
     cluster.nodes.getLast().kill();
     assertTrue(loads.verifyPurge(0).problems().getFirst().contains(cluster.nodes.getLast().name));
+  }
+
+  @Test
+  void purgeWithNothingToDoKeepsUploads() {
+    purge(false);
+    Change staged = cluster.upload(COHORT.samples(3, 4));
+
+    assertEquals(List.of(), purge(false).endedVersions());
+
+    assertEquals(4, cluster.commit(staged).version());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"replaced track", "dropped track", "tags"})
+  void purgeErasesWhatASampleHasLost(String loss) {
+    purge(false);
+    Set<String> before = files(cluster, RangeKind.BIN_RANGE);
+    var seen = Optional.of(cluster.catalog.state().index());
+
+    cluster.commit(new Change(List.of(changed(loss)), true, null));
+
+    assertTrue(loads.verifyPurge(0).problems().getFirst().contains("since the last purge: 1"));
+    assertThrows(SeqshardException.class, () -> loads.purge(false, 0, seen));
+    assertEquals(List.of(3L, 4L), purge(false).endedVersions());
+    assertEquals(loss.equals("tags"), files(cluster, RangeKind.BIN_RANGE).containsAll(before));
+    cleanUp();
+    assertEquals(List.of(), loads.verifyPurge(0).problems());
+  }
+
+  private Change.Sample changed(String loss) {
+    Change.Sample first = cluster.upload(COHORT.samples(0, 1)).samples().getFirst();
+    Map<String, String> tracks = new TreeMap<>(first.tracks());
+    String track = tracks.keySet().iterator().next();
+    if (loss.equals("dropped track")) {
+      tracks.remove(track);
+    } else if (loss.equals("replaced track")) {
+      tracks.put(track, tracks.values().stream().toList().getLast());
+    }
+    List<String> tags = loss.equals("tags") ? List.of("other") : first.tags();
+    return new Change.Sample(first.name(), first.genome(), tags, first.attributes(), tracks);
   }
 
   @Test

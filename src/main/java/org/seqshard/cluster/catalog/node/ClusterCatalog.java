@@ -51,7 +51,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final ScheduledExecutorService timer =
       new ScheduledThreadPoolExecutor(1, threads("catalog-watch"), new DiscardPolicy());
   private final ScheduledThreadPoolExecutor chores =
-      new ScheduledThreadPoolExecutor(2, threads("catalog-chores"), new DiscardPolicy());
+      new ScheduledThreadPoolExecutor(3, threads("catalog-chores"), new DiscardPolicy());
   private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
   private final ExecutorService voting = Executors.newCachedThreadPool(threads("catalog-voter"));
   private final History history = new History();
@@ -65,6 +65,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final Voter voter;
   private final Regrouping regrouping;
   private final VoterDuties keeper;
+  private final PurgedRecords purged;
   private final PeerService peerService;
   private volatile boolean joined;
 
@@ -93,6 +94,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     joiner = new Joiner(record, history, submitter, hasFile);
     voter = new Voter(name, folder.seats(), peers, history);
     regrouping = new Regrouping(name, voter, peers);
+    purged = new PurgedRecords(this, voter, folder);
     var roster = new Roster(this, peers, lostAfter);
     keeper = new VoterDuties(name, history, voter, roster, regrouping);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
@@ -128,6 +130,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     history.onChange(watch.pins()::learn);
     joined = true;
     watch.keepLeases();
+    var _ = chores.scheduleWithFixedDelay(purged::erase, interval, interval, MILLISECONDS);
     long index = history.index();
     var settling = new Backoff();
     await(
@@ -242,6 +245,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     return state.head().getLarge()
         && !state.voters().contains(record.getName())
         && watch.relays(state).isEmpty();
+  }
+
+  @Override
+  public boolean holdsPurgedRecords() {
+    return purged.remain();
   }
 
   @Override

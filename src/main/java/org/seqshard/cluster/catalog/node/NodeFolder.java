@@ -31,6 +31,7 @@ final class NodeFolder {
 
   private final Path folder;
   private final long identity;
+  private volatile long savedVersion;
   private long savedIndex;
   private long savedEpoch;
   private long savedNanos = System.nanoTime();
@@ -81,6 +82,11 @@ final class NodeFolder {
     return Optional.empty();
   }
 
+  /** The version of the state that this run last saved. Any thread may ask. */
+  long savedVersion() {
+    return savedVersion;
+  }
+
   /** Saves a new epoch at once, and other changes now and then. A full disk stops no query. */
   void keep(CatalogState state) {
     boolean overdue = System.nanoTime() - savedNanos > LAYOUT_LAG.toNanos();
@@ -90,6 +96,7 @@ final class NodeFolder {
       try {
         CheckedFile.write(folder.resolve("state"), state.toImage());
         savedIndex = state.index();
+        savedVersion = state.version();
       } catch (IOException e) {
         LOG.warn("Cannot save the catalog in {}: {}", folder, e.toString());
       }

@@ -47,15 +47,16 @@ final class RatisSettings {
     Log.Appender.setBufferByteLimit(properties, ENTRY_LIMIT);
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ENTRY_LIMIT.getSize() + 8));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(Seat.SEGMENT_BYTES));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setPurgeUptoSnapshotIndex(properties, true);
-    Log.setPurgeGap(properties, ENTRIES_PER_SNAPSHOT);
+    // A snapshot leaves nothing older behind, or purged samples would stay on the disk.
+    Log.setPurgeGap(properties, 1);
     Snapshot.setAutoTriggerEnabled(properties, true);
     Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
     Snapshot.setTriggerWhenStopEnabled(properties, false);
-    Snapshot.setRetentionFileNum(properties, 2);
+    Snapshot.setRetentionFileNum(properties, 1);
 
     // Unbounded by default: a thread for each of a thousand nodes that join at once.
     ThreadPool.setClientCached(properties, false);

@@ -17,6 +17,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -35,6 +36,11 @@ import org.seqshard.wire.SeatRecord;
 public final class Seat implements AutoCloseable {
   /** Checked by the sender, since a larger entry would depose the leader. */
   public static final int MAX_COMMAND_BYTES = 32 << 20;
+
+  /** The log is deleted a segment at a time, and a segment ends once it is this long. */
+  public static final int SEGMENT_BYTES = 1 << 20;
+
+  private static final int SNAPSHOT_MILLIS = 10_000;
 
   private final SeatRecord self;
   private final long generation;
@@ -167,6 +173,14 @@ public final class Seat implements AutoCloseable {
         new SetConfigurationRequest(
             client, server.getId(), groupId, CallId.getAndIncrement(), peers(seats));
     return ask(() -> server.setConfigurationAsync(request));
+  }
+
+  /** Takes a snapshot, which replaces the last one and every segment that has ended. */
+  public CompletableFuture<?> snapshot() {
+    var request =
+        SnapshotManagementRequest.newCreate(
+            client, server.getId(), groupId, CallId.getAndIncrement(), SNAPSHOT_MILLIS, 1);
+    return ask(() -> CompletableFuture.completedFuture(server.snapshotManagement(request)));
   }
 
   private interface Request {

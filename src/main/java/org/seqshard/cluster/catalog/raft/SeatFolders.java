@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -17,6 +20,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Disk;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.LedgerImage;
 import org.seqshard.wire.Remains;
 import org.slf4j.Logger;
@@ -126,21 +130,54 @@ public final class SeatFolders {
           snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
       if (snapshot.isPresent()) {
         var replay = new Replay(snapshot.get());
-        for (LogSegmentPath segment : segments(folder)) {
-          LogSegment.readSegmentFile(
-              segment.getPath().toFile(),
-              segment.getStartEnd(),
-              RatisSettings.ENTRY_LIMIT,
-              CorruptionPolicy.WARN_AND_RETURN,
-              null,
-              replay::accept);
-        }
+        readLog(folder, replay::accept);
         return replay.remains().setGeneration(generation(folder)).build();
       }
     } catch (IOException e) {
       LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
     }
     return Remains.getDefaultInstance();
+  }
+
+  private static void readLog(Path folder, Consumer<LogEntryProto> reader) throws IOException {
+    for (LogSegmentPath segment : segments(folder)) {
+      LogSegment.readSegmentFile(
+          segment.getPath().toFile(),
+          segment.getStartEnd(),
+          RatisSettings.ENTRY_LIMIT,
+          CorruptionPolicy.WARN_AND_RETURN,
+          null,
+          reader);
+    }
+  }
+
+  /** Whether any snapshot or log may have a record of a sample from before this version. */
+  public boolean holdRecordsBefore(long version) {
+    try {
+      List<Long> versions = new ArrayList<>();
+      for (Path folder : folders()) {
+        for (Path snapshot : snapshots(folder)) {
+          versions.add(
+              CheckedFile.read(snapshot, LedgerImage.parser()).getCatalog().getHead().getVersion());
+        }
+        readLog(folder, entry -> versionBuiltOn(entry).ifPresent(versions::add));
+      }
+      return versions.stream().anyMatch(found -> found < version);
+    } catch (IOException | UncheckedIOException _) {
+      // Most likely Ratis has just deleted a file. The next look will tell.
+      return true;
+    }
+  }
+
+  /** Of an entry that has records of samples. */
+  private static OptionalLong versionBuiltOn(LogEntryProto entry) {
+    Command command =
+        entry.hasStateMachineLogEntry()
+            ? LedgerMachine.command(entry)
+            : Command.getDefaultInstance();
+    return command.hasRestoreVersion() || command.getCommitVersion().getStartedCount() > 0
+        ? OptionalLong.of(command.getCommitVersion().getParentVersion())
+        : OptionalLong.empty();
   }
 
   private static final class Replay {

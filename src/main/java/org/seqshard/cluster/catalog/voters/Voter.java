@@ -135,6 +135,20 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  public boolean holdsRecordsBefore(long version) {
+    return folders.holdRecordsBefore(version);
+  }
+
+  /** Deletes the logs that a node kept from its time as a voter. The state must be on its disk. */
+  public synchronized void dropLogsIfRetired(CatalogState state) {
+    if (seat == null
+        && promisedSeat == null
+        && !state.voters().contains(name)
+        && logged().stream().allMatch(log -> log.index() <= state.index())) {
+      folders.deleteAll();
+    }
+  }
+
   private SeatRecord open(SeatRecord self, NewGroup group) {
     require(!closed, "is stopping");
     vacate();
