@@ -13,6 +13,9 @@ public final class MemoryBudget {
   /** This process's: a quarter of the heap for one query, and half as much again for all. */
   public static final MemoryBudget OF_HEAP = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 8 * 3);
 
+  /** What this process's shards hold for all gateways together; see {@link WorkMemory}. */
+  public static final MemoryBudget OF_SHARDS = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 4);
+
   private final long queryBytes;
   private final AtomicLong freeBytes;
 

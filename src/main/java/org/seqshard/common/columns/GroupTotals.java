@@ -42,7 +42,7 @@ public final class GroupTotals {
   }
 
   /** The consumer is told of bytes before they are taken, and may refuse them by throwing. */
-  private GroupTotals(int keyColumns, int measures, LongConsumer hold) {
+  public GroupTotals(int keyColumns, int measures, LongConsumer hold) {
     this.hold = hold;
     this.keys = keyColumns;
     this.width = keyColumns + measures;

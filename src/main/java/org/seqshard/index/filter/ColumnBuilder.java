@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.TextTable;
 import org.seqshard.wire.Field;
@@ -26,6 +27,7 @@ final class ColumnBuilder {
   private @Nullable Object lastValue;
   private int lastCode = NULL_CODE;
   private long heldBytes;
+  private long takenBytes;
   private long[] cells = new long[16];
 
   ColumnBuilder(Output output, boolean isGroupKey) {
@@ -61,6 +63,10 @@ final class ColumnBuilder {
     }
     values.add(value);
     heldBytes += bytes(value);
+    if (heldBytes > takenBytes) {
+      WorkMemory.take(2 * heldBytes - takenBytes);
+      takenBytes = 2 * heldBytes;
+    }
     return values.size() - 1;
   }
 
@@ -80,6 +86,7 @@ final class ColumnBuilder {
 
   void set(int row, long cell) {
     if (row == cells.length) {
+      WorkMemory.take(2L * 3 * row * Long.BYTES);
       cells = Arrays.copyOf(cells, 4 * row);
     }
     cells[row] = cell;

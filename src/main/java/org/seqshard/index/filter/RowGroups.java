@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.wire.Measure;
@@ -121,6 +122,7 @@ public final class RowGroups extends RowCollector {
   }
 
   private void grow() {
+    WorkMemory.take((long) totals.length * Long.BYTES + (long) slots.length * Integer.BYTES);
     totals = Arrays.copyOf(totals, 2 * totals.length);
     slots = new int[2 * slots.length];
     for (int group = 0; group < rows; group++) {

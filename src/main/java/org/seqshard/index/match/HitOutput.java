@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Cancellation;
 import org.seqshard.common.Strand;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.index.filter.Row;
@@ -32,6 +33,7 @@ final class HitOutput {
   }
 
   private final Scan scan;
+  private final Cancellation cancellation;
   private final @Nullable SampleCounts counts;
   private final @Nullable HitListing listing;
   private final Consumer<RowBatch> sink;
@@ -47,7 +49,8 @@ final class HitOutput {
 
   private record RegionTests(RowFilter filter, @Nullable Partners partners) {}
 
-  HitOutput(Scan scan, Consumer<RowBatch> sink) {
+  HitOutput(Scan scan, Consumer<RowBatch> sink, Cancellation cancellation) {
+    this.cancellation = cancellation;
     this.scan = scan;
     this.sink = sink;
     this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, sink) : null;
@@ -61,7 +64,7 @@ final class HitOutput {
 
   private RegionTests tests() {
     if (tests == null) {
-      var lookups = new RegionLookups(requireNonNull(regions), scan);
+      var lookups = new RegionLookups(requireNonNull(regions), scan, cancellation);
       Partners partners = scan.hasJoin() ? lookups.partners(scan.getJoin()) : null;
       tests = new RegionTests(lookups.filter(scan.getLeft().getFilter()), partners);
     }
@@ -134,6 +137,7 @@ final class HitOutput {
   }
 
   private void addLocated(DictionaryHit hit, Strand strand, BlockVisit visit, Carriers located) {
+    cancellation.check();
     Lanes lanes = visit.block.lanes();
     row.hit = hit;
     row.family = visit.key;

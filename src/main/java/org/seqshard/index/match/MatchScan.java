@@ -30,7 +30,7 @@ public final class MatchScan {
       Cancellation cancellation,
       Consumer<RowBatch> sink) {
     var verdicts = new Verdicts(scan);
-    var output = new HitOutput(scan, sink);
+    var output = new HitOutput(scan, sink, cancellation);
     var expander = new Expander(patterns, verdicts, output, cancellation);
     var scanner = candidates == null ? new DictionaryScanner(patterns, expander) : null;
     for (BinRange range : ranges) {

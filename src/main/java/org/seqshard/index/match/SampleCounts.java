@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.TextTable;
@@ -43,6 +44,7 @@ final class SampleCounts {
   private final Consumer<RowBatch> sink;
   private final @Nullable Tally[] byGroup;
   private final IntArrayList used = new IntArrayList();
+  private int mostUsed;
 
   static boolean canServe(Scan scan) {
     boolean can = !scan.hasJoin() && scan.getMeasuresCount() > 0;
@@ -64,6 +66,7 @@ final class SampleCounts {
     this.motifs = outputs.contains(Field.MOTIF) ? source.getMotifsCount() : 1;
     this.mismatchCounts = outputs.contains(Field.MISMATCHES) ? source.getMaxMismatches() + 1 : 1;
     this.strands = outputs.contains(Field.STRAND) ? 2 : 1;
+    WorkMemory.take((long) motifs * mismatchCounts * strands * Integer.BYTES);
     this.byGroup = new Tally[motifs * mismatchCounts * strands];
   }
 
@@ -84,6 +87,10 @@ final class SampleCounts {
       counts = new Tally(sampleWords);
       byGroup[group] = counts;
       used.add(group);
+      if (used.size() > mostUsed) {
+        mostUsed++;
+        WorkMemory.take((long) sampleWords * Long.SIZE * (1 + Long.BYTES));
+      }
     }
     return counts;
   }

@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.store.BitPacking;
 
 /**
@@ -49,7 +50,12 @@ final class PackedColumn {
    * three cells after them are spoiled.
    */
   long[] unpack(int firstRow, int rows, long[] reusable) {
-    long[] values = reusable.length < rows + 3 ? new long[rows + rows / 4 + 3] : reusable;
+    long[] values = reusable;
+    if (values.length < rows + 3) {
+      int size = rows + rows / 4 + 3;
+      WorkMemory.take((long) (size - values.length) * Long.BYTES);
+      values = new long[size];
+    }
     long bit = firstBit + (long) firstRow * bits;
     if (bits == 0) {
       Arrays.fill(values, 0, rows, least);

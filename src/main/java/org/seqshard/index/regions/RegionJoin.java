@@ -89,9 +89,7 @@ final class RegionJoin {
         }
         b++;
       }
-      if (((a + b) & 1023) == 0) {
-        cancellation.check();
-      }
+      cancellation.check();
     }
   }
 

@@ -3,6 +3,7 @@ package org.seqshard.index.regions;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import org.seqshard.common.Cancellation;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.filter.FitWindow;
 import org.seqshard.index.filter.RowFilter;
@@ -17,8 +18,10 @@ public final class RegionLookups {
   private final RegionIndex index;
   private final Scan scan;
   private final BitSet samples;
+  private final Cancellation cancellation;
 
-  public RegionLookups(RegionIndex index, Scan scan) {
+  public RegionLookups(RegionIndex index, Scan scan, Cancellation cancellation) {
+    this.cancellation = cancellation;
     this.index = index;
     this.scan = scan;
     this.samples = Dataset.toIds(scan.getSamples());
@@ -64,7 +67,7 @@ public final class RegionLookups {
             .filter(candidate -> candidate.getTrack().equals(name))
             .findFirst()
             .orElseThrow(() -> new IllegalArgumentException("the scan lacks track " + name));
-    return new TrackLists(index, choice, samples, isUseless);
+    return new TrackLists(index, choice, samples, isUseless, cancellation);
   }
 
   private RowFilter trackTest(Filter.TrackTest test) {

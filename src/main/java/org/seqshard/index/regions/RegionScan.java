@@ -37,7 +37,7 @@ public final class RegionScan {
   private final @Nullable RowGroups coverage;
 
   private RegionScan(Scan scan, RegionIndex range, RowCollector rows, Cancellation cancellation) {
-    var lookups = new RegionLookups(range, scan);
+    var lookups = new RegionLookups(range, scan, cancellation);
     this.samples = Dataset.toIds(scan.getSamples());
     this.out = new ListOutput(scan, rows);
     this.lefts = lookups.unpacked(scan.getLeft());
@@ -94,6 +94,7 @@ public final class RegionScan {
   private void read(int family, UnpackedLists left, Block block) {
     int first = samples.nextSetBit(block.firstSample);
     while (first >= 0 && first <= block.lastSample) {
+      cancellation.check();
       int last = lastOfRun(first, block);
       left.load(block, first, last);
       if (join != null) {

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Cancellation;
 import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.filter.Row;
@@ -16,6 +17,7 @@ final class TrackLists {
   private final List<BlockCursor> cursors;
   private final TrackChoice choice;
   private final BitSet samples;
+  private final Cancellation cancellation;
   private final Predicate<Block> isUseless;
   private final RegionList list = new RegionList();
 
@@ -36,7 +38,13 @@ final class TrackLists {
   private boolean found;
   private long visit;
 
-  TrackLists(RegionIndex index, TrackChoice choice, BitSet samples, Predicate<Block> isUseless) {
+  TrackLists(
+      RegionIndex index,
+      TrackChoice choice,
+      BitSet samples,
+      Predicate<Block> isUseless,
+      Cancellation cancellation) {
+    this.cancellation = cancellation;
     this.cursors =
         index.cursors(section -> !section.labels() && section.track().equals(choice.getTrack()));
     this.choice = choice;
@@ -103,6 +111,8 @@ final class TrackLists {
 
   /** The list of the bin in which the row was found; null if its contig has no such regions. */
   @Nullable RegionList of(Row row) {
+    // One row may be compared with a million regions.
+    cancellation.check();
     enter(row.family);
     if (row.sample != sample || row.ordinal != ordinal) {
       sample = row.sample;

@@ -3,6 +3,8 @@ package org.seqshard.query.gateway;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.shard.Conversation;
@@ -31,7 +33,9 @@ final class PartialSumService extends RelayGrpc.RelayImplBase {
     return new Conversation(
         answers,
         (request, replies) ->
-            replies.serve(Thread::startVirtualThread, () -> gather(request, replies)));
+            replies.serve(
+                Thread::startVirtualThread,
+                () -> WorkMemory.call(MemoryBudget.OF_SHARDS, () -> gather(request, replies))));
   }
 
   private ShardReply gather(ShardRequest request, Replies replies) {

@@ -71,6 +71,7 @@ final class TrackCache implements AutoCloseable {
       index.find(a, window);
       Region best = null;
       for (Row b = index.next(window); b != null; b = index.next(window)) {
+        workspace.cancellation().check();
         Region region = region(b);
         best = best == null || isNearer(a, region, best) ? region : best;
       }

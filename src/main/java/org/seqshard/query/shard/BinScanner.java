@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MatchScan;
@@ -41,7 +42,11 @@ final class BinScanner {
   /** The ranges may come in any order, but a sort of a few ascending runs only merges them. */
   private static long[] candidates(List<Target> targets) {
     var candidates = new LongArrayList();
-    targets.forEach(target -> CandidateCodec.unpack(target.read().getItems(), candidates));
+    for (Target target : targets) {
+      int before = candidates.size();
+      CandidateCodec.unpack(target.read().getItems(), candidates);
+      WorkMemory.take(3L * (candidates.size() - before) * Long.BYTES);
+    }
     long[] sorted = candidates.toArray();
     Arrays.sort(sorted);
     return sorted;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.TextTable;
@@ -17,6 +18,8 @@ import org.seqshard.wire.LocateWork;
 
 /** Finds bins by position, in the directories that some bin ranges hold. */
 final class Locator {
+  private static final int BYTES_A_PLACE = 160;
+
   private Locator() {}
 
   static RowBatch locate(LocateWork work, List<Target> targets) {
@@ -34,7 +37,13 @@ final class Locator {
   /** Rows of key, chrom, start and end. */
   private static RowBatch places(LocateWork work, List<Target> targets) {
     List<Bin> bins = new ArrayList<>();
-    find(work, targets, bins::add);
+    find(
+        work,
+        targets,
+        bin -> {
+          WorkMemory.take(BYTES_A_PLACE + 2L * bin.chrom().length());
+          bins.add(bin);
+        });
     return new RowBatch(
         bins.size(),
         List.of(

@@ -3,7 +3,9 @@ package org.seqshard.query.shard;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.dna.Probe;
 import org.seqshard.wire.SeekWork;
@@ -19,6 +21,7 @@ final class Seeker {
   private final long maxCandidates;
   private final Cancellation cancellation;
   private final LongArrayList found = new LongArrayList();
+  private final LongConsumer takeForReply = WorkMemory.taker();
   private volatile boolean overflow;
 
   Seeker(SeekWork work, int ranges, Cancellation cancellation) {
@@ -43,6 +46,9 @@ final class Seeker {
                   if (candidates.size() == maxCandidates) {
                     throw new Overflow();
                   }
+                  if (candidates.size() == candidates.buffer.length) {
+                    WorkMemory.take((long) candidates.size() * Long.BYTES);
+                  }
                   candidates.add(candidate);
                 });
       }
@@ -56,6 +62,7 @@ final class Seeker {
     if (found.size() + candidates.size() > maxCandidates) {
       throw new Overflow();
     }
+    takeForReply.accept(2L * candidates.size() * Long.BYTES);
     found.add(candidates.buffer, 0, candidates.size());
   }
 

@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardAsk;
@@ -35,6 +37,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   private final Semaphore streams = new Semaphore(MAX_REQUESTS / 2);
 
   private final OpenRanges ranges;
+  private final MemoryBudget memory;
   private final HeavyLane heavyLane = new HeavyLane();
   private final Map<Integer, LongAdder> busyNanos = new ConcurrentHashMap<>();
 
@@ -49,6 +52,11 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           Thread.ofPlatform().daemon().name("shard-", 0).factory());
 
   public ShardService(FileStore store) {
+    this(store, MemoryBudget.OF_SHARDS);
+  }
+
+  ShardService(FileStore store, MemoryBudget memory) {
+    this.memory = memory;
     this.ranges = new OpenRanges(store);
   }
 
@@ -80,7 +88,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
         stream(request, targets, replies);
         return ShardReply.getDefaultInstance();
       }
-      ShardReply.Builder reply = answer(request, targets, replies);
+      ShardReply.Builder reply = WorkMemory.call(memory, () -> answer(request, targets, replies));
       targets.forEach(target -> reply.addRanges(target.read().getRange()));
       return reply.build();
     } catch (RuntimeException | Error e) {
@@ -99,7 +107,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     try {
       for (Target target : targets) {
         var parts = new PartStream(target, ranges, replies);
-        scanner.scan(List.of(target), parts);
+        WorkMemory.run(memory, () -> scanner.scan(List.of(target), parts));
         parts.finish();
       }
     } finally {
@@ -137,7 +145,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
 
   private void timed(List<Target> targets, Consumer<List<Target>> work) {
     long start = System.nanoTime();
-    work.accept(targets);
+    WorkMemory.run(memory, () -> work.accept(targets));
     long share = (System.nanoTime() - start) / targets.size();
     for (Target target : targets) {
       busyNanos.computeIfAbsent(target.read().getRange(), _ -> new LongAdder()).add(share);

@@ -1,6 +1,7 @@
 package org.seqshard.query.shard;
 
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.GroupTotals;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.wire.Scan;
@@ -16,7 +17,8 @@ public final class Totals {
   private boolean started;
 
   public Totals(Scan scan) {
-    this.groups = new GroupTotals(scan.getOutputsCount(), scan.getMeasuresCount());
+    this.groups =
+        new GroupTotals(scan.getOutputsCount(), scan.getMeasuresCount(), WorkMemory.taker());
   }
 
   public synchronized void add(RowBatch batch) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import org.seqshard.common.engine.Dataset;
 import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.filter.Row;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.Field;
@@ -108,6 +110,26 @@ class RegionFilesTest {
 
     assertEquals(Collections.nCopies(10, attributes), column(batches, 0));
     assertTrue(batches.stream().allMatch(batch -> batch.rows() <= 2));
+  }
+
+  @Test
+  void nearestStopsWithinABinOnceItIsCancelled() {
+    StoredFile file = build(List.of(Collections.nCopies(1000, region(0, 1000, "x".repeat(10)))));
+    Scan.Builder scan = listing(Field.CHROM_START).setSamples(ByteString.copyFrom(new byte[] {1}));
+    scan.getJoinBuilder().addNearestBuilder().setTrack("gene");
+    TrackHolders.add(scan.addTracksBuilder().setTrack("gene"), 0, 0);
+    var cancellation = new Cancellation();
+    Partners nearest =
+        new RegionLookups(RegionIndex.open(List.of(file)), scan.build(), cancellation)
+            .partners(scan.getJoin());
+    var row = new Row();
+    row.family = BINS.getFirst().key();
+    nearest.find(row);
+
+    cancellation.cancel(ErrorCode.CANCELLED, "Too late.");
+
+    assertEquals(
+        ErrorCode.CANCELLED, assertThrows(SeqshardException.class, () -> nearest.find(row)).code());
   }
 
   @Test

@@ -128,7 +128,7 @@ final class LocalShards implements Engine, FamilyFinder {
   private void scanHits(Scan scan, RowCollector out) {
     BitSet selected = Dataset.toIds(scan.getSamples());
     for (int range = 0; range < ranges.size(); range++) {
-      var lookups = new RegionLookups(ranges.get(range), scan);
+      var lookups = new RegionLookups(ranges.get(range), scan, new Cancellation());
       var filter = lookups.filter(scan.getLeft().getFilter());
       var partners = lookups.partners(scan.getJoin());
       for (Row hit : hits()) {
