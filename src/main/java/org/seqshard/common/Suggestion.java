@@ -3,6 +3,8 @@ package org.seqshard.common;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** Finds the known name that a user most likely meant. */
@@ -14,13 +16,14 @@ public final class Suggestion {
 
   /** A sentence to append to an error, with its leading space; empty if no name is known. */
   public static String didYouMean(String typed, Collection<String> known) {
+    return nearest(typed, known.stream()).map(name -> " Did you mean \"" + name + "\"?").orElse("");
+  }
+
+  public static Optional<String> nearest(String typed, Stream<String> known) {
     String wanted = comparable(typed);
     Comparator<String> byDistance =
         Comparator.comparingInt(name -> distance(wanted, comparable(name)));
-    return known.stream()
-        .min(byDistance.thenComparing(Comparator.naturalOrder()))
-        .map(name -> " Did you mean \"" + name + "\"?")
-        .orElse("");
+    return known.min(byDistance.thenComparing(Comparator.naturalOrder()));
   }
 
   /**

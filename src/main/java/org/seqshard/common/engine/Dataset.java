@@ -3,6 +3,7 @@ package org.seqshard.common.engine;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -136,11 +137,16 @@ public final class Dataset {
   private <T> T known(String kind, String name, Map<String, T> values) {
     T value = values.get(name);
     if (value == null) {
-      throw new SeqshardException(
-          ErrorCode.UNKNOWN_NAME,
-          "Version %d has no %s \"%s\".%s"
-              .formatted(version, kind, name, Suggestion.didYouMean(name, values.keySet())));
+      throw unknown(kind, name, values.keySet());
     }
     return value;
+  }
+
+  /** The error for a name that this version lacks. It suggests the nearest of the known ones. */
+  public SeqshardException unknown(String kind, String name, Collection<String> known) {
+    return new SeqshardException(
+        ErrorCode.UNKNOWN_NAME,
+        "Version %d has no %s \"%s\".%s"
+            .formatted(version, kind, name, Suggestion.didYouMean(name, known)));
   }
 }

@@ -1,5 +1,7 @@
 package org.seqshard.common.engine;
 
+import java.util.BitSet;
+import java.util.List;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.wire.Scan;
 
@@ -13,6 +15,13 @@ public interface Engine {
    * SCORE and ATTRIBUTES are {@code Boxed}.
    */
   RowSource scan(Scan scan);
+
+  /**
+   * Throws {@link Dataset#unknown} for the first of the chroms that no sample has.
+   *
+   * @param likely the samples to look in first
+   */
+  void requireChroms(List<String> chroms, BitSet likely);
 
   /** How the scan would run: the choice made, its estimates and the ranges it reads. */
   String explain(Scan scan);

@@ -22,8 +22,11 @@ public final class ClusterEngine implements Engine, FamilyFinder {
   private final Dataset dataset;
   private final ScanRunner runner;
   private final Directories directories;
+  private final KnownChroms knownChroms;
 
-  ClusterEngine(Dataset dataset, ScanRunner runner, Directories directories) {
+  ClusterEngine(
+      Dataset dataset, ScanRunner runner, Directories directories, KnownChroms knownChroms) {
+    this.knownChroms = knownChroms;
     this.dataset = dataset;
     this.runner = runner;
     this.directories = directories;
@@ -57,6 +60,11 @@ public final class ClusterEngine implements Engine, FamilyFinder {
             : GroupTotals.sum(
                 fromShards, scan.getOutputsCount(), scan.getMeasuresCount(), MemoryBudget.OF_HEAP);
     return rows.map(new NamedColumns(scan, dataset)::apply);
+  }
+
+  @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    knownChroms.require(chroms, likely, dataset, directories);
   }
 
   @Override

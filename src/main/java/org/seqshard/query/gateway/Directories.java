@@ -2,7 +2,9 @@ package org.seqshard.query.gateway;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
@@ -35,22 +37,39 @@ record Directories(Layout layout, Scatter.Context context) {
 
   /** All of a sample's bins. */
   List<Place> places(int sample) {
-    var work = LocateWork.newBuilder().addSamples(sample).setLast(Long.MAX_VALUE).setPlaces(true);
+    var work =
+        LocateWork.newBuilder()
+            .addSamples(sample)
+            .setLast(Long.MAX_VALUE)
+            .setReport(LocateWork.Report.PLACES);
     List<Place> places = new ArrayList<>();
     try (RowSource rows = ask(work.build())) {
       for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
         for (int row = 0; row < batch.rows(); row++) {
-          String chrom = (String) Objects.requireNonNull(batch.columns().get(1).get(row));
           places.add(
               new Place(
                   (int) number(batch, 0, row),
-                  chrom,
+                  text(batch, 1, row),
                   number(batch, 2, row),
                   number(batch, 3, row)));
         }
       }
     }
     return places;
+  }
+
+  /** The chroms that the samples' directories report, each with a sample that has it. */
+  Map<String, Integer> chroms(LocateWork.Report report, List<String> asked, List<Integer> samples) {
+    var work = LocateWork.newBuilder().setReport(report).addAllChroms(asked).addAllSamples(samples);
+    Map<String, Integer> holders = new HashMap<>();
+    try (RowSource rows = ask(work.build())) {
+      for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
+        for (int row = 0; row < batch.rows(); row++) {
+          holders.put(text(batch, 0, row), (int) number(batch, 1, row));
+        }
+      }
+    }
+    return holders;
   }
 
   private RowSource ask(LocateWork work) {
@@ -66,5 +85,9 @@ record Directories(Layout layout, Scatter.Context context) {
 
   private static long number(RowBatch batch, int column, int row) {
     return ((Column.Longs) batch.columns().get(column)).values()[row];
+  }
+
+  private static String text(RowBatch batch, int column, int row) {
+    return (String) Objects.requireNonNull(batch.columns().get(column).get(row));
   }
 }

@@ -30,6 +30,7 @@ public final class Gateway {
   private final int maxFanOut;
   private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
   private final HedgeBudget hedges = new HedgeBudget();
+  private final KnownChroms knownChroms = new KnownChroms();
   private volatile @Nullable Layout lastLayout;
 
   public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
@@ -66,7 +67,8 @@ public final class Gateway {
     return new ClusterEngine(
         dataset,
         new ScanRunner(layout, dataset, state.settings().getStride(), search, context, charge),
-        new Directories(layout, context));
+        new Directories(layout, context),
+        knownChroms);
   }
 
   /** Throws RANGES_UNAVAILABLE unless every range of the state has a replica that answers. */

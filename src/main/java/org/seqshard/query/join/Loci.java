@@ -1,6 +1,8 @@
 package org.seqshard.query.join;
 
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.Locus;
@@ -46,6 +48,11 @@ public final class Loci implements LocusEngine {
     return Joins.forShards(scan, halo)
         .map(workspace.shards()::scan)
         .orElseGet(() -> ExchangeJoin.run(scan, workspace));
+  }
+
+  @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    workspace.shards().requireChroms(chroms, likely);
   }
 
   @Override

@@ -48,6 +48,11 @@ record NarrowingEngine(Engine shards, FamilyFinder finder) implements Engine {
   }
 
   @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    shards.requireChroms(chroms, likely);
+  }
+
+  @Override
   public String explain(Scan scan) {
     return shards.explain(narrowed(scan));
   }

@@ -58,12 +58,12 @@ record Plan(
   RowSource open(Execution execution, SourceMap source) {
     for (NameCheck check : checks) {
       try {
-        check.run(execution);
+        check.run(execution, execution.chroms()::add);
       } catch (SeqshardException e) {
         throw check.names() instanceof Operand.Slot(int slot) ? source.atSlot(slot, e) : e;
       }
     }
     scans.forEach(execution::bound);
-    return program.open(execution);
+    return execution.chroms().checked(program.open(execution), execution.engine());
   }
 }

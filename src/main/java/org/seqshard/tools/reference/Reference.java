@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.seqshard.common.InParallel;
@@ -133,6 +136,17 @@ public final class Reference implements LocusEngine {
           case ATTRIBUTES -> region.attributes();
           default -> throw new IllegalArgumentException("a region has no " + field);
         };
+  }
+
+  @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    Set<String> known = new HashSet<>();
+    samples.forEach(sample -> known.addAll(sample.contigs().keySet()));
+    for (String chrom : chroms) {
+      if (!known.contains(chrom)) {
+        throw dataset.unknown("chrom", chrom, known);
+      }
+    }
   }
 
   @Override

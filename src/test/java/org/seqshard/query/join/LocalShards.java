@@ -168,6 +168,11 @@ final class LocalShards implements Engine, FamilyFinder {
   }
 
   @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    throw new UnsupportedOperationException("only SQL names chroms");
+  }
+
+  @Override
   public String explain(Scan scan) {
     return scan.hasFamilies() ? scan.getFamilies().getKeysList().toString() : "every family";
   }

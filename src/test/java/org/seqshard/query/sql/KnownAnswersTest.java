@@ -93,7 +93,7 @@ class KnownAnswersTest {
           SELECT count(DISTINCT ceil((score - 2) / 2 * (3 - score) / 2)) FROM regions => 1
           SELECT CAST(NULL AS DOUBLE), 1.5, sum(CAST(NULL AS INTEGER)), avg(bases), max(bases / 4.0) FROM samples => null 1.5 null 20.0 7.5
           SELECT sample, sum(bases), sum(DISTINCT contigs), CAST(NULL AS DOUBLE) FROM samples GROUP BY ROLLUP(sample) => A 30 1 null; B 10 1 null; null 40 1 null
-          SELECT sample, strand, count(*), sum(chrom_end), min(chrom), avg(chrom_end), covered_bases(locus), grouping(sample, strand) FROM regions WHERE chrom = 'x' GROUP BY ROLLUP(sample, strand) => null null 0 null null null 0 3
+          SELECT sample, strand, count(*), sum(chrom_end), min(chrom), avg(chrom_end), covered_bases(locus), grouping(sample, strand) FROM regions WHERE name = 'x' GROUP BY ROLLUP(sample, strand) => null null 0 null null null 0 3
           SELECT strand, count(*), count(DISTINCT sample), grouping(strand) FROM regions GROUP BY ROLLUP(strand) => + 2 1 0; - 1 1 0; . 1 1 0; null 4 2 1
           SELECT count(*) FROM (SELECT strand FROM matches WHERE motif = 'TTTTT' GROUP BY ROLLUP(strand)) => 1
           SELECT count(*) FROM (SELECT strand FROM matches WHERE motif = 'TTTTT' GROUP BY sample, ROLLUP(strand)) => 0

@@ -183,7 +183,7 @@ final class QueryGenerator {
             among(table.column("sample"), () -> quote(pick(TinyCohort.SAMPLES))),
             table.column("sample") + pick(" < 'S3'", " LIKE '%1'"),
             table.column(
-                pick("chrom = 'chr1'", "chrom <> 'chr3'", "strand = '+'", "strand <> '-'")),
+                pick("chrom = 'chr1'", "chrom <> 'chr2'", "strand = '+'", "strand <> '-'")),
             "%s %s %d"
                 .formatted(
                     number(table),

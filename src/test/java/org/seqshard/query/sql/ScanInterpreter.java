@@ -1,6 +1,7 @@
 package org.seqshard.query.sql;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,6 +42,7 @@ final class ScanInterpreter implements LocusEngine {
   int openScans;
   int batchesRead;
   int rowByRowCalls;
+  int chromLookups;
 
   private final Reference reference;
 
@@ -231,6 +233,12 @@ final class ScanInterpreter implements LocusEngine {
   @Override
   public Dataset dataset() {
     return reference.dataset();
+  }
+
+  @Override
+  public void requireChroms(List<String> chroms, BitSet likely) {
+    chromLookups++;
+    reference.requireChroms(chroms, likely);
   }
 
   @Override

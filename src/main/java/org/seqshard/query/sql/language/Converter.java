@@ -134,9 +134,22 @@ final class Converter extends SqlToRelConverter {
     if (Set.of(Functions.TEXT_SLOT, Functions.INTEGER_SLOT).contains(call.getOperator())) {
       return Converter::slot;
     }
+    if (LocusCall.isPredicate(call.getOperator())) {
+      return Converter::locusPredicate;
+    }
     return call.getKind() == SqlKind.AVG
         ? Converter::windowAverage
         : StandardConvertletTable.INSTANCE.get(call);
+  }
+
+  private static RexNode locusPredicate(SqlRexContext context, SqlCall call) {
+    RexBuilder rex = context.getRexBuilder();
+    List<RexNode> operands = new ArrayList<>();
+    call.getOperandList().forEach(operand -> operands.add(context.convertExpression(operand)));
+    if (Types.isText(operands.get(1).getType())) {
+      operands.set(1, rex.makeCall(Functions.HELD_TRACK, operands.get(0), operands.get(1)));
+    }
+    return rex.makeCall(call.getOperator(), operands);
   }
 
   /** After a GROUP BY, Calcite's own takes the sum for never NULL, so an empty frame gives NaN. */

@@ -30,9 +30,8 @@ public final class Functions {
   public static final SqlFunction INSIDE = pairOrTrack("inside");
   public static final SqlFunction OVERLAPPING = pairOrTrack("overlapping");
   public static final SqlFunction NEAR =
-      strict(
+      predicate(
           "near",
-          BOOLEAN,
           "LTI(TT)?|LLI(TTT)?",
           "Write near(locus, 'track', bases) or near(a.locus, b.locus, bases)." + STRANDS);
   public static final SqlFunction DISTANCE =
@@ -64,6 +63,13 @@ public final class Functions {
 
   public static final SqlFunction PAM5 = strict("$pam5", BOOLEAN, "TT", "Write pam5 = 'TTTV'.");
 
+  /**
+   * The track's name, or null if the locus's sample lacks that track. With it for an operand, a
+   * predicate is still null only where an operand is, which Calcite needs to see through outer
+   * joins.
+   */
+  public static final SqlFunction HELD_TRACK = nullable("$held_track", TEXT, "LT", "");
+
   /** A key that two loci share if they have the same sample and chrom. */
   public static final SqlFunction CONTIG = strict("$contig", TEXT, "L", "");
 
@@ -92,7 +98,19 @@ public final class Functions {
 
   private static SqlFunction pairOrTrack(String name) {
     String usage = "Write %1$s(locus, 'track') or %1$s(a.locus, b.locus).".formatted(name);
-    return strict(name, BOOLEAN, "LT(TT)?|LL(TTT)?", usage + STRANDS);
+    return predicate(name, "LT(TT)?|LL(TTT)?", usage + STRANDS);
+  }
+
+  /** Of a track it can be null, because {@link Converter} gives it {@link #HELD_TRACK}. */
+  private static SqlFunction predicate(String name, String operands, String usage) {
+    SqlReturnTypeInference result =
+        returns(BOOLEAN)
+            .andThen(
+                (call, type) ->
+                    Types.isText(call.getOperandType(1))
+                        ? SqlTypeTransforms.FORCE_NULLABLE.transformType(call, type)
+                        : SqlTypeTransforms.TO_NULLABLE.transformType(call, type));
+    return new Function(name, result, true, new Signature(operands, usage));
   }
 
   private static SqlFunction strict(String name, ColumnType result, String operands, String usage) {

@@ -48,14 +48,24 @@ public record LocusCall(
     return new LocusCall(
         PREDICATES.get(call.getOperator()),
         operands.get(0),
-        operands.get(1),
+        withoutHolder(operands.get(1)),
         plain > 2 ? operands.get(2) : null,
         stranded ? strands(operands.get(plain)) : Fit.Strands.ANY,
         stranded ? operands.subList(plain + 1, operands.size()) : List.of());
   }
 
+  private static RexNode withoutHolder(RexNode b) {
+    return b instanceof RexCall held && held.getOperator().equals(Functions.HELD_TRACK)
+        ? held.getOperands().get(1)
+        : b;
+  }
+
+  static boolean isPredicate(SqlOperator operator) {
+    return PREDICATES.containsKey(operator);
+  }
+
   static boolean relatesLoci(SqlOperator operator) {
-    return PREDICATES.containsKey(operator) || SCALARS.contains(operator);
+    return isPredicate(operator) || SCALARS.contains(operator);
   }
 
   /** How many operands come before any 'same' or 'opposite'. */

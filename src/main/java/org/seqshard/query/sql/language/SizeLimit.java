@@ -33,6 +33,9 @@ final class SizeLimit {
 
   private static final Set<String> REPEATING_OPERANDS =
       Set.of(
+          "inside",
+          "overlapping",
+          "near",
           "nullif",
           "coalesce",
           "greatest",

@@ -64,6 +64,8 @@ final class ConditionReader {
               call.isA(SqlKind.AND) == wanted,
               operands.stream().map(o -> read(o, wanted)).toList());
       case NOT -> read(operands.getFirst(), !wanted);
+      case IS_TRUE, IS_NOT_TRUE -> readTruth(call, call.isA(SqlKind.IS_TRUE) == wanted);
+      case IS_NULL, IS_NOT_NULL -> readHeld(call, call.isA(SqlKind.IS_NOT_NULL) == wanted);
       case EQUALS,
           NOT_EQUALS,
           LESS_THAN,
@@ -77,6 +79,22 @@ final class ConditionReader {
       }
       default -> readFunction(call, wanted);
     };
+  }
+
+  private Condition readTruth(RexCall call, boolean isTrue) {
+    Condition test = trackTest(call.getOperands().getFirst());
+    return test == null ? unknown() : signed(test, isTrue);
+  }
+
+  /** What Calcite makes of a track predicate that is, or is not, null. */
+  private Condition readHeld(RexCall call, boolean isHeld) {
+    Operand track =
+        call.getOperands().getFirst() instanceof RexCall held
+                && held.getOperator().equals(Functions.HELD_TRACK)
+                && view.column(held.getOperands().getFirst()) instanceof ScanColumn.Locus
+            ? slots.operand(held.getOperands().get(1))
+            : null;
+    return track == null ? unknown() : signed(new Condition.Holds(track), isHeld);
   }
 
   private Condition readFunction(RexCall call, boolean wanted) {
@@ -100,8 +118,8 @@ final class ConditionReader {
       }
       return combine(wanted, tags);
     }
-    Condition test = trackTest(call);
-    return test == null ? unknown() : signed(test, wanted);
+    Condition.TrackTest test = trackTest(call);
+    return test == null ? unknown() : test.is(wanted);
   }
 
   /** Null unless the expression tests the scanned row's own locus against a fixed track. */

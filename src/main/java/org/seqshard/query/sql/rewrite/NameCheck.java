@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rex.RexCall;
@@ -14,6 +15,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.language.LocusCall;
 import org.seqshard.query.sql.language.Statement;
@@ -28,18 +30,21 @@ public record NameCheck(Kind kind, Operand names) {
   public enum Kind {
     TAG,
     TRACK,
-    SAMPLE
+    SAMPLE,
+    CHROM
   }
 
-  public void run(Bindings bindings) {
-    for (String name : names.texts(bindings)) {
-      var _ =
-          switch (kind) {
-            case TAG -> bindings.dataset().tagged(name);
-            case TRACK -> bindings.dataset().track(name);
-            case SAMPLE -> bindings.dataset().sample(name);
-          };
-    }
+  /** Only the shards know the chroms, so those are just handed on. */
+  public void run(Bindings bindings, Consumer<String> chroms) {
+    Dataset dataset = bindings.dataset();
+    Consumer<String> check =
+        switch (kind) {
+          case TAG -> dataset::tagged;
+          case TRACK -> dataset::track;
+          case SAMPLE -> dataset::sample;
+          case CHROM -> chroms;
+        };
+    names.texts(bindings).forEach(check);
   }
 
   /** The checks of a query as it was written, before any part of it is simplified away. */
@@ -107,6 +112,8 @@ public record NameCheck(Kind kind, Operand names) {
           add(Kind.SAMPLE, names);
         } else if (lineage.always(origin -> origin.isScanned(Field.TRACK))) {
           add(Kind.TRACK, names);
+        } else if (lineage.always(origin -> origin.isScanned(Field.CHROM))) {
+          add(Kind.CHROM, names);
         }
       }
     }

@@ -24,7 +24,7 @@ record PushTrackTests(Slots slots) implements Rewrite {
     return view.withColumnsFor(
         call -> {
           Condition.TrackTest test = reader.trackTest(call);
-          if (test == null || call.getType().isNullable()) {
+          if (test == null) {
             return null;
           }
           boolean right =

@@ -29,6 +29,7 @@ public final class Execution implements Bindings, AutoCloseable {
   private final MemoryBudget.Account memory;
   private final IdentityHashMap<ScanSpec, BoundScan> scans = new IdentityHashMap<>(4);
   private final Set<RowSource> open = new HashSet<>();
+  private final NamedChroms chroms = new NamedChroms();
 
   /** The lifted values fill the first slots, and the feeds fill the rest when first asked. */
   public Execution(
@@ -86,18 +87,23 @@ public final class Execution implements Bindings, AutoCloseable {
     return engine;
   }
 
+  public NamedChroms chroms() {
+    return chroms;
+  }
+
   public BoundScan bound(ScanSpec spec) {
     // Not computeIfAbsent: binding may run a feed, which binds scans of its own.
     BoundScan bound = scans.get(spec);
     if (bound == null) {
       bound = new BoundScan(spec, this);
       scans.put(spec, bound);
+      bound.scans().forEach(chroms::willRun);
     }
     return bound;
   }
 
   RowSource scan(ScanSpec spec) {
-    RowSource rows = bound(spec).open(engine);
+    RowSource rows = bound(spec).open(engine, chroms::gaveRows);
     open.add(rows);
     return new RowSource() {
       @Override

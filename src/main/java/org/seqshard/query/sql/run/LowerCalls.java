@@ -111,6 +111,9 @@ final class LowerCalls implements Rewrite {
       if (operator.equals(Functions.OVERLAP_LENGTH)) {
         return RowFunction.call(rex, type, "overlapLength", operands);
       }
+      if (operator.equals(Functions.HELD_TRACK)) {
+        return RowFunction.call(rex, type, "heldTrack", operands);
+      }
       if (operator.equals(Functions.CONTIG)) {
         return RowFunction.call(rex, type, "contig", operands);
       }

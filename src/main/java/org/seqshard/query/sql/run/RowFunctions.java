@@ -55,6 +55,11 @@ public final class RowFunctions {
         .fits(on(a, strandOfA), fit(relation, distance, strands), on(b, strandOfB));
   }
 
+  public static @Nullable String heldTrack(DataContext root, Locus a, String track) {
+    Dataset dataset = engineWith(root, track).dataset();
+    return dataset.sample(a.sample()).containsTracks(track) ? track : null;
+  }
+
   public static boolean fitsTrack(
       DataContext root,
       Locus a,

@@ -1,10 +1,14 @@
 package org.seqshard.query.sql.scan;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.common.columns.Column;
@@ -33,8 +37,11 @@ public final class BoundScan {
   private static final List<Field> LOCUS_FIELDS =
       List.of(Field.SAMPLE, Field.CHROM, Field.CHROM_START, Field.CHROM_END);
 
-  /** A scan, and which flags are true of all its rows: one bit each. */
-  private record Part(Scan scan, int trueFlags) {}
+  private static final List<Optional<Boolean>> FLAG_VALUES =
+      List.of(Optional.of(false), Optional.of(true), Optional.empty());
+
+  /** A scan, and the value that each flag has in all its rows. */
+  private record Part(Scan scan, List<Optional<Boolean>> flags) {}
 
   private final List<ScanColumn> columns;
   private final List<Output> outputs = new ArrayList<>();
@@ -59,10 +66,10 @@ public final class BoundScan {
       needed.stream().filter(output -> !outputs.contains(output)).forEach(outputs::add);
       places.add(needed.stream().mapToInt(outputs::indexOf).toArray());
     }
-    for (int trueFlags = 0; trueFlags < 1 << flags.size(); trueFlags++) {
-      Scan scan = bind(narrowed(spec, trueFlags), bindings);
+    for (var values : Lists.cartesianProduct(Collections.nCopies(flags.size(), FLAG_VALUES))) {
+      Scan scan = bind(narrowed(spec, values), bindings);
       if (scan != null) {
-        parts.add(new Part(scan, trueFlags));
+        parts.add(new Part(scan, values));
       }
     }
   }
@@ -98,17 +105,17 @@ public final class BoundScan {
     };
   }
 
-  private ScanSpec narrowed(ScanSpec spec, int trueFlags) {
+  private ScanSpec narrowed(ScanSpec spec, List<Optional<Boolean>> values) {
     ScanSpec narrowed = spec;
     for (Flag flag : flags) {
-      Condition test = isTrue(flag, trueFlags) ? flag.test() : new Condition.Not(flag.test());
+      Condition test = flag.test().is(valueOf(flag, values));
       narrowed = narrowed.withSide(flag.right(), narrowed.side(flag.right()).where(test));
     }
     return narrowed;
   }
 
-  private boolean isTrue(Flag flag, int trueFlags) {
-    return (trueFlags >> flags.indexOf(flag) & 1) != 0;
+  private @Nullable Boolean valueOf(Flag flag, List<Optional<Boolean>> values) {
+    return values.get(flags.indexOf(flag)).orElse(null);
   }
 
   /** Null if the values leave nothing to read. */
@@ -145,12 +152,16 @@ public final class BoundScan {
     return parts.stream().map(Part::scan).toList();
   }
 
-  /** Rows with the spec's columns. The engine's arrays are passed on as they are. */
-  public RowSource open(Engine engine) {
+  /**
+   * Rows with the spec's columns. The engine's arrays are passed on as they are.
+   *
+   * @param gaveRows is told each scan that has a row
+   */
+  public RowSource open(Engine engine, Consumer<Scan> gaveRows) {
     Iterator<Part> waiting = parts.iterator();
     return new RowSource() {
       private RowSource running = RowSource.of(List.of());
-      private int trueFlags;
+      private List<Optional<Boolean>> values = List.of();
 
       @Override
       public @Nullable RowBatch next() {
@@ -158,11 +169,14 @@ public final class BoundScan {
         while (batch == null && waiting.hasNext()) {
           close();
           Part part = waiting.next();
-          trueFlags = part.trueFlags();
+          values = part.flags();
           running = engine.scan(part.scan());
           batch = running.next();
+          if (batch != null && batch.rows() > 0) {
+            gaveRows.accept(part.scan());
+          }
         }
-        return batch == null ? null : arrange(batch, trueFlags);
+        return batch == null ? null : arrange(batch, values);
       }
 
       @Override
@@ -173,7 +187,7 @@ public final class BoundScan {
     };
   }
 
-  private RowBatch arrange(RowBatch batch, int trueFlags) {
+  private RowBatch arrange(RowBatch batch, List<Optional<Boolean>> values) {
     List<Column> arranged = new ArrayList<>(columns.size());
     for (ScanColumn column : columns) {
       int[] at = places.get(arranged.size());
@@ -187,7 +201,7 @@ public final class BoundScan {
                   case INTEGER -> nullWhereNegative(batch, at[0], batch.columns().get(at[0]));
                   default -> nullWhereNegative(batch, at[2], loci(batch, at));
                 };
-            case Flag flag -> constant(isTrue(flag, trueFlags), batch.rows());
+            case Flag flag -> constant(valueOf(flag, values), batch.rows());
             case ScanColumn.Total(var measure) ->
                 batch.columns().get(outputs.size() + measures.indexOf(measure));
           });
@@ -213,8 +227,8 @@ public final class BoundScan {
     return new Column.Boxed(boxed);
   }
 
-  private static Column constant(boolean value, int rows) {
-    Object[] values = new Object[rows];
+  private static Column constant(@Nullable Boolean value, int rows) {
+    @Nullable Object[] values = new Object[rows];
     Arrays.fill(values, value);
     return new Column.Boxed(values);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.query.sql.scan.Condition.All;
 import org.seqshard.query.sql.scan.Condition.Any;
 import org.seqshard.query.sql.scan.Condition.AtLeast;
@@ -72,6 +73,9 @@ record Bounds(Bindings bindings) {
   BitSet samples(Condition condition) {
     if (condition instanceof Tagged(var tag)) {
       return bindings.dataset().tagged(tag.text(bindings));
+    }
+    if (condition instanceof Condition.Holds(var track)) {
+      return TrackHolders.all(bindings.dataset().track(track.text(bindings)).choice());
     }
     if (condition instanceof In(var field, var names, _) && field == Field.SAMPLE) {
       BitSet ids = new BitSet();

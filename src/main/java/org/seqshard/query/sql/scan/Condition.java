@@ -2,6 +2,7 @@ package org.seqshard.query.sql.scan;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 
@@ -35,8 +36,19 @@ public sealed interface Condition {
   /** The row's sample has the tag. */
   record Tagged(Operand tag) implements Condition {}
 
+  /** The row's sample has the track, be it with no regions. */
+  record Holds(Operand track) implements Condition {}
+
   /** Some region of the track fits the row. */
   record TrackTest(Operand track, FitSpec fit) implements Condition {
+    /** Where SQL's predicate has this value. It is null for a sample that lacks the track. */
+    public Condition is(@Nullable Boolean value) {
+      if (value == null) {
+        return new Not(new Holds(track));
+      }
+      return value ? this : new All(List.of(new Holds(track), new Not(this)));
+    }
+
     Filter.TrackTest bind(Bindings bindings) {
       return Filter.TrackTest.newBuilder()
           .setTrack(track.text(bindings))
@@ -71,6 +83,6 @@ public sealed interface Condition {
   default boolean isAboutSample() {
     return this instanceof Not(var leaf)
         ? leaf.isAboutSample()
-        : this instanceof Tagged || lists(Field.SAMPLE);
+        : this instanceof Tagged || this instanceof Holds || lists(Field.SAMPLE);
   }
 }

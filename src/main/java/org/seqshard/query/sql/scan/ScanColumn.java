@@ -13,7 +13,7 @@ public sealed interface ScanColumn {
   /** The row's sample, chrom, start and end as one value. */
   record Locus(boolean right) implements ScanColumn {}
 
-  /** Whether the row passes a test. */
+  /** Whether the row passes a test; null if its sample lacks the track. */
   record Flag(Condition.TrackTest test, boolean right) implements ScanColumn {}
 
   /**
@@ -68,7 +68,11 @@ public sealed interface ScanColumn {
   }
 
   default boolean nullable() {
-    return is(Field.NAME) || is(Field.TYPE) || is(Field.SCORE) || this instanceof Nearest;
+    return is(Field.NAME)
+        || is(Field.TYPE)
+        || is(Field.SCORE)
+        || this instanceof Nearest
+        || this instanceof Flag;
   }
 
   default ColumnType type() {

@@ -21,7 +21,14 @@ public record Side(
   }
 
   public Side where(Condition condition) {
-    if (condition.equals(Condition.All.ALWAYS) || conditions.contains(condition)) {
+    if (condition instanceof Condition.All(var parts)) {
+      Side side = this;
+      for (Condition part : parts) {
+        side = side.where(part);
+      }
+      return side;
+    }
+    if (conditions.contains(condition)) {
       return this;
     }
     var all = ImmutableList.<Condition>builder().addAll(conditions).add(condition).build();

@@ -121,7 +121,8 @@ public final class SourceBinder {
           case All(var parts) -> filter.setAll(list(parts));
           case Any(var parts) -> filter.setAny(list(parts));
           case Not(var leaf) -> filter.setNot(filter(leaf));
-          case Tagged _ -> filter.setSampleIn(Dataset.toBytes(bounds.samples(condition)));
+          case Tagged _, Condition.Holds _ ->
+              filter.setSampleIn(Dataset.toBytes(bounds.samples(condition)));
           case In _ when condition.lists(Field.SAMPLE) ->
               filter.setSampleIn(Dataset.toBytes(bounds.samples(condition)));
           // A filter cannot ask for the motif, so such a condition is checked again above the scan.
