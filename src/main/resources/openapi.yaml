@@ -142,7 +142,7 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/File" }
         - { name: genome, in: query, schema: { type: string }, description: The genome's upload }
-        - { name: sample, in: query, schema: { type: string }, description: A stored sample instead }
+        - { name: sample, in: query, schema: { type: string }, description: "A stored sample instead; beside genome, the new sample's name, for errors and VCF columns" }
         - name: options
           in: query
           schema: { type: string }

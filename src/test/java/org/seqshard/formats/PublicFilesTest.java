@@ -35,7 +35,8 @@ class PublicFilesTest {
   }
 
   private static TrackInput track(String name, String options) throws IOException {
-    return new TrackInput(InputFile.of(Inputs.shared(name)), RegionOptions.decode(options));
+    return new TrackInput(
+        InputFile.of(Inputs.shared(name)), RegionOptions.decode(options + "&column=none"));
   }
 
   private static ContigLengths contigs(String fasta) throws IOException {

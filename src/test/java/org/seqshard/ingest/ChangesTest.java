@@ -242,7 +242,7 @@ class ChangesTest {
         cluster
             .nodes
             .get(1)
-            .upload(first.tracks().get(Cohort.GENE), new TrackTarget.OfUpload(one.genome()));
+            .upload(first.tracks().get(Cohort.GENE), new TrackTarget.OfUpload(one.genome(), null));
 
     assertRefused(
         ErrorCode.CONFLICT,
@@ -424,7 +424,9 @@ class ChangesTest {
     String genome = node.upload(first).genome();
     var stray = new TrackInput(InputFile.ofText("t", "nowhere\t1\t2\n"), RegionOptions.DEFAULT);
     assertRefused(
-        ErrorCode.BAD_INPUT, "nowhere", () -> node.upload(stray, new TrackTarget.OfUpload(genome)));
+        ErrorCode.BAD_INPUT,
+        "nowhere",
+        () -> node.upload(stray, new TrackTarget.OfUpload(genome, null)));
     var good = new Change.Sample("a", genome, null, null, null);
     assertRefused(ErrorCode.BAD_INPUT, "twice", () -> commit(good, good));
     assertRefused(ErrorCode.BAD_INPUT, "no sample", this::commit);

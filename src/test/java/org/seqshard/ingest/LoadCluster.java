@@ -180,7 +180,7 @@ public final class LoadCluster implements AutoCloseable {
 
     Change.Sample upload(SampleInput sample) {
       String genome = read(sample.fasta(), in -> loads.uploadGenome(in, sample.name())).upload();
-      var target = new TrackTarget.OfUpload(genome);
+      var target = new TrackTarget.OfUpload(genome, null);
       var tracks =
           Maps.toMap(sample.tracks().keySet(), t -> upload(sample.tracks().get(t), target));
       return new Change.Sample(sample.name(), genome, sample.tags(), sample.attributes(), tracks);

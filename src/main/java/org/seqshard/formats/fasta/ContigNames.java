@@ -44,8 +44,13 @@ public final class ContigNames {
     Long earlier = headerLines.put(name, line);
     if (earlier != null) {
       throw new Refusal(
-          "contig %s repeats the name on line %d. Names must differ within a sample."
-              .formatted(Refusal.quote(name), earlier));
+          "contig %s repeats the name on line %d. Names must differ within a file.%s"
+              .formatted(
+                  Refusal.quote(name),
+                  earlier,
+                  name.equals(header.strip())
+                      ? ""
+                      : " A name stops at the first space, so replace any spaces within it."));
     }
     headerChars += header.length();
     if (headerLines.size() > MOST_CONTIGS || headerChars > MOST_HEADER_CHARS) {

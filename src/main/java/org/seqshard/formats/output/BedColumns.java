@@ -3,6 +3,7 @@ package org.seqshard.formats.output;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.ColumnType;
@@ -11,12 +12,21 @@ import org.seqshard.common.columns.Heading;
 /**
  * Where a result holds each field of BED6; -1 for one that it lacks.
  *
- * @param locus used only if chrom, start or end is lacking, and -1 otherwise
+ * @param locus gives whichever of chrom, start and end has no column
  * @param name the columns whose values, joined by bars, make the name
+ * @param rawScore whether the score is written as it is, and not as BED allows
  */
 record BedColumns(
-    int chrom, int start, int end, int locus, List<Integer> name, int score, int strand) {
+    int chrom,
+    int start,
+    int end,
+    int locus,
+    List<Integer> name,
+    int score,
+    boolean rawScore,
+    int strand) {
 
+  private static final String RAW_SCORE = "raw_score";
   private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.INTEGER, ColumnType.REAL);
 
   static BedColumns of(List<Heading> headings) {
@@ -24,28 +34,23 @@ record BedColumns(
     int start = headings.indexOf(new Heading("chrom_start", ColumnType.INTEGER));
     int end = headings.indexOf(new Heading("chrom_end", ColumnType.INTEGER));
     int strand = headings.indexOf(new Heading("strand", ColumnType.TEXT));
-    int locus = -1;
-    if (chrom < 0 || start < 0 || end < 0) {
-      locus = headings.stream().map(Heading::type).toList().indexOf(ColumnType.LOCUS);
-      if (locus < 0) {
-        throw new SeqshardException(
-            ErrorCode.BAD_QUERY,
-            "BED needs a position. Select chrom, chrom_start and chrom_end, or locus.");
-      }
+    int locus = headings.stream().map(Heading::type).toList().indexOf(ColumnType.LOCUS);
+    if (locus < 0 && (chrom < 0 || start < 0 || end < 0)) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY,
+          "BED needs a position. Select chrom, chrom_start and chrom_end, or locus.");
     }
     List<String> names = headings.stream().map(Heading::name).toList();
-    int score = names.indexOf(names.contains("score") ? "score" : "mismatches");
-    if (score >= 0 && !NUMBERS.contains(headings.get(score).type())) {
-      score = -1;
-    }
-    List<Integer> placed = List.of(chrom, start, end, strand, score);
+    int score =
+        Stream.of(RAW_SCORE, "score", "mismatches")
+            .map(names::indexOf)
+            .filter(i -> i >= 0 && NUMBERS.contains(headings.get(i).type()))
+            .findFirst()
+            .orElse(-1);
+    List<Integer> placed = List.of(chrom, start, end, locus, strand, score);
     List<Integer> name =
-        names.contains("name")
-            ? List.of(names.indexOf("name"))
-            : IntStream.range(0, names.size())
-                .filter(i -> !placed.contains(i) && headings.get(i).type() != ColumnType.LOCUS)
-                .boxed()
-                .toList();
-    return new BedColumns(chrom, start, end, locus, name, score, strand);
+        IntStream.range(0, names.size()).filter(i -> !placed.contains(i)).boxed().toList();
+    boolean raw = score >= 0 && names.get(score).equals(RAW_SCORE);
+    return new BedColumns(chrom, start, end, locus, name, score, raw, strand);
   }
 }

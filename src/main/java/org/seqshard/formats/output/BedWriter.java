@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Locus;
@@ -16,6 +17,7 @@ import org.seqshard.common.columns.RowBatch;
 /** BED6 and no more, since genome browsers take a seventh column for a position. */
 final class BedWriter implements BatchWriter {
   private static final byte TAB = '\t';
+  private static final int HIGHEST_SCORE = 1000;
 
   private final BedColumns at;
   private final TextBuffer out;
@@ -33,11 +35,10 @@ final class BedWriter implements BatchWriter {
   }
 
   private void writeRow(List<Column> columns, int row) throws IOException {
-    if (at.locus() >= 0 && columns.get(at.locus()).get(row) instanceof Locus locus) {
-      writePlace(locus.chrom(), locus.start(), locus.end());
-    } else if (value(columns, at.chrom(), row) instanceof String chrom
-        && value(columns, at.start(), row) instanceof Long start
-        && value(columns, at.end(), row) instanceof Long end) {
+    Locus locus = value(columns, at.locus(), row) instanceof Locus given ? given : null;
+    if (field(columns, at.chrom(), row, locus, Locus::chrom) instanceof String chrom
+        && field(columns, at.start(), row, locus, Locus::start) instanceof Long start
+        && field(columns, at.end(), row, locus, Locus::end) instanceof Long end) {
       writePlace(chrom, start, end);
     } else {
       throw new SeqshardException(
@@ -47,14 +48,33 @@ final class BedWriter implements BatchWriter {
         at.name().stream().map(i -> CellText.of(columns.get(i).get(row))).collect(joining("|"));
     out.add(name.isBlank() ? "." : Dialect.TSV.escape(name));
     out.add(TAB);
-    Object score = value(columns, at.score(), row);
-    out.add(score == null ? "0" : CellText.of(score));
+    out.add(value(columns, at.score(), row) instanceof Number score ? scoreText(score) : "0");
     out.add(TAB);
     out.add(Strand.of(CellText.of(value(columns, at.strand(), row))).symbol());
     out.add((byte) '\n');
   }
 
+  private String scoreText(Number score) {
+    return CellText.of(
+        at.rawScore() ? score : Math.clamp(Math.round(score.doubleValue()), 0, HIGHEST_SCORE));
+  }
+
+  private static @Nullable Object field(
+      List<Column> columns,
+      int column,
+      int row,
+      @Nullable Locus locus,
+      Function<Locus, Object> ofLocus) {
+    return column < 0 && locus != null ? ofLocus.apply(locus) : value(columns, column, row);
+  }
+
   private void writePlace(String chrom, long start, long end) throws IOException {
+    if (start < 0 || end < start) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY,
+          "BED cannot hold start %d and end %d. A start is at least 0 and at most the end; bound it with greatest()."
+              .formatted(start, end));
+    }
     out.add(Dialect.TSV.escape(chrom) + '\t' + start + '\t' + end + '\t');
   }
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Values by code as {@link Snippets}, ready to be written. Code -1 is null. Immutable. */
 final class CellTable {
-  /** How a column's cells are escaped, and the byte after each. */
-  record Style(Dialect dialect, byte after)
+  /** How a column's cells are escaped, the byte after each, and the text of a null. */
+  record Style(Dialect dialect, byte after, String nullText)
       implements Function<List<? extends @Nullable Object>, CellTable> {
     @Override
     public CellTable apply(List<? extends @Nullable Object> values) {
@@ -35,7 +35,12 @@ final class CellTable {
     int most = 0;
     for (int i = 0; i <= values.size(); i++) {
       Object value = i == 0 ? null : values.get(i - 1);
-      String text = value == null ? "" : style.dialect.escape(CellText.of(value));
+      String text =
+          switch (value) {
+            case null -> style.nullText;
+            case Number number -> CellText.of(number);
+            default -> style.dialect.escape(CellText.of(value));
+          };
       Snippets.add(text + (char) style.after, all);
       starts[i + 1] = all.size();
       most = Math.max(most, starts[i + 1] - starts[i]);

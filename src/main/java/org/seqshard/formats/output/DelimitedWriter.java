@@ -26,9 +26,12 @@ final class DelimitedWriter implements BatchWriter {
   DelimitedWriter(List<Heading> headings, Dialect dialect, OutputStream stream) throws IOException {
     this.out = new TextBuffer(stream);
     this.styles = new CellTable.Style[headings.size()];
+    // Readers of CSV skip a blank line.
+    String nullText = headings.size() == 1 ? dialect.escape("") : "";
     for (int i = 0; i < headings.size(); i++) {
       styles[i] =
-          new CellTable.Style(dialect, i + 1 < styles.length ? dialect.separator : (byte) '\n');
+          new CellTable.Style(
+              dialect, i + 1 < styles.length ? dialect.separator : (byte) '\n', nullText);
       out.add(dialect.escape(headings.get(i).name()));
       out.add(styles[i].after());
     }

@@ -1,98 +1,151 @@
 package org.seqshard.formats.regions;
 
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.formats.text.Refusal;
 
-/** Parses the lines of BED, narrowPeak and broadPeak. */
-final class BedRows {
-  private static final Splitter TABS = Splitter.on('\t').trimResults();
-  private static final Splitter BLANKS = Splitter.on(CharMatcher.anyOf(" \t")).omitEmptyStrings();
-  private static final Set<String> STRANDS = Set.of("+", "-", ".", "*", "?");
+/** Parses the rows of one BED, bedGraph, narrowPeak or broadPeak file. */
+final class BedRows implements RowParser {
+  private static final int PEAK_WIDTH = 10;
   private static final List<String> PEAK_COLUMNS =
       List.of("signalValue", "pValue", "qValue", "peak");
   private static final List<String> BED12_COLUMNS =
       List.of("thickStart", "thickEnd", "itemRgb", "blockCount", "blockSizes", "blockStarts");
-  private static final Pattern TRACK_LINE =
+  private static final Pattern BLOCKS = Pattern.compile("[0-9,]++");
+  private static final Pattern OTHER_STRANDS =
       Pattern.compile(
-          "track(\\s*+$|\\s++\\w++\\s*+=)|browser\\s++(position|hide|dense|pack|squish|full|pix)\\b");
-  private static final Pattern COLUMN_NAMES =
-      Pattern.compile("(?i)\\S++\\s++\\S{0,20}(start|begin|from)\\S*+\\s++\\S{0,20}(end|stop|to)");
+          "(?i)[-+]?1|[fr\u2212\u2013]|plus|minus|fwd|rev|forward|reverse|(anti)?sense");
 
-  private BedRows() {}
+  private final RegionFormat format;
+  private final BedSeparator separator;
+  private final int ownColumns;
+  private final List<String> laterNames;
+  private final boolean stranded;
+  private final int width;
+  private final boolean peaks;
+  private int leastWidth;
+  private int mostWidth = Integer.MAX_VALUE;
 
-  /** A contig may be called "track", so the word alone does not decide. */
-  static boolean isTrackLine(String line) {
-    return (line.startsWith("track") || line.startsWith("browser"))
-        && TRACK_LINE.matcher(line).lookingAt();
+  /**
+   * Learns the file's layout from its first rows.
+   *
+   * @param guessed whether the user named no format
+   */
+  BedRows(RegionFormat format, boolean guessed, @Nullable String header, List<String> firstRows) {
+    this.format = format;
+    this.separator = BedSeparator.of(firstRows);
+    this.ownColumns = format.bedColumns();
+    List<List<String>> rows = firstRows.stream().map(separator::split).toList();
+    this.width = rows.getFirst().size();
+    this.peaks = isPeak(rows.getFirst());
+    this.laterNames =
+        format == RegionFormat.NARROW_PEAK || format == RegionFormat.BROAD_PEAK
+            ? PEAK_COLUMNS
+            : ownColumns == 6 && rows.stream().allMatch(BedRows::isBed12)
+                ? BED12_COLUMNS
+                : List.of();
+    List<String> sixth = rows.stream().map(row -> cell(row, 5)).toList();
+    this.stranded =
+        ownColumns == 6
+            && (sixth.contains("+")
+                || sixth.contains("-")
+                || sixth.stream()
+                    .allMatch(cell -> isStrand(cell) || OTHER_STRANDS.matcher(cell).matches()));
+    if (guessed && format == RegionFormat.BED) {
+      if (header != null) {
+        BedHeader.requireBed(header, rows.getFirst());
+      }
+      refuseUndeclaredGraph(rows);
+    }
   }
 
-  static boolean namesColumns(String line) {
-    return COLUMN_NAMES.matcher(line).lookingAt();
+  private static void refuseUndeclaredGraph(List<List<String>> rows) {
+    if (rows.stream().allMatch(row -> row.size() == 4 && Fields.number(row.get(3)) != null)
+        && !rows.stream().allMatch(row -> Fields.isDigits(row.get(3)))) {
+      throw new Refusal(
+          "column 4 holds numbers, which may be names or values. Give the track the option"
+              + " format=bed or format=bedGraph.");
+    }
   }
 
-  static Row parse(String line, RegionFormat format) {
-    List<String> columns = split(line).stream().map(BedRows::unquoted).toList();
-    if (columns.size() < 3) {
+  @Override
+  public Row parse(String line) {
+    List<String> cells = separator.split(line);
+    if (cells.size() < 3) {
       throw new Refusal(
           "a BED row needs a contig, a start and an end, but this is %s."
               .formatted(Refusal.quote(line)));
     }
+    long start = Fields.signedPosition("start", cells.get(1));
+    long end = Fields.signedPosition("end", cells.get(2));
+    requireWidth(cells);
     Map<String, String> attributes = new LinkedHashMap<>();
-    Double score = Fields.score(column(columns, 4), "column5", attributes);
-    String strand = column(columns, 5);
-    if (!STRANDS.contains(strand)) {
+    boolean graph = format == RegionFormat.BED_GRAPH;
+    int scoreColumn = graph ? 3 : 4;
+    Double score =
+        scoreColumn < ownColumns
+            ? Fields.score(cell(cells, scoreColumn), graph ? "column4" : "column5", attributes)
+            : null;
+    String strand = ownColumns == 6 ? cell(cells, 5) : ".";
+    if (!isStrand(strand)) {
+      if (stranded) {
+        throw new Refusal(
+            "strand %s is not +, - or a dot. If column 6 is no strand, give the option format=bed5."
+                .formatted(Refusal.quote(strand)));
+      }
       Fields.keep(attributes, "column6", strand);
     }
-    List<String> names =
-        format != RegionFormat.BED
-            ? PEAK_COLUMNS
-            : columns.size() == 12 ? BED12_COLUMNS : List.of();
-    for (int i = 6; i < columns.size(); i++) {
-      String key = i - 6 < names.size() ? names.get(i - 6) : "column" + (i + 1);
-      Fields.keep(attributes, key, columns.get(i));
+    for (int i = ownColumns; i < cells.size(); i++) {
+      int later = i - ownColumns;
+      String key = later < laterNames.size() ? laterNames.get(later) : "column" + (i + 1);
+      Fields.keep(attributes, key, cells.get(i));
     }
-    return new Row(
-        columns.get(0),
-        Fields.signedPosition("start", columns.get(1)),
-        Fields.signedPosition("end", columns.get(2)),
-        Strand.of(strand),
-        Fields.optional(column(columns, 3)),
-        score,
-        null,
-        attributes);
+    String name = ownColumns > 3 && !graph ? Fields.optional(cell(cells, 3)) : null;
+    return new Row(cells.get(0), start, end, Strand.of(strand), name, score, null, attributes);
   }
 
   /**
-   * Repeated tabs are one separator, unless single tabs leave the positions and the strand in their
-   * places: then they mark an empty name or score.
+   * Another width means a cut row, or two rows on a line. Stray tabs at the end do not count, nor
+   * do the further numbers that some tools give to some peaks.
    */
-  private static List<String> split(String line) {
-    List<String> columns = Fields.split(TABS, line.strip(), "columns");
-    if (!(Fields.isDigits(column(columns, 1))
-        && Fields.isDigits(column(columns, 2))
-        && columns.size() > 5
-        && STRANDS.contains(columns.get(5)))) {
-      columns = TABS.omitEmptyStrings().splitToList(line);
+  private void requireWidth(List<String> cells) {
+    int filled = cells.size();
+    while (cells.get(filled - 1).isEmpty()) {
+      filled--;
     }
-    boolean tabbed =
-        columns.size() >= 3 && columns.subList(0, 3).stream().noneMatch(c -> c.contains(" "));
-    return tabbed ? columns : Fields.split(BLANKS, line, "columns");
+    leastWidth = Math.max(leastWidth, filled);
+    mostWidth = Math.min(mostWidth, cells.size());
+    if (leastWidth > mostWidth && !(peaks && isPeak(cells))) {
+      throw new Refusal(
+          "the row has %d columns, but the first has %d. Is a row cut short, or joined to the next?"
+              .formatted(cells.size(), width));
+    }
   }
 
-  /** R quotes its text columns unless told not to. */
-  private static String unquoted(String cell) {
-    boolean quoted = cell.length() > 1 && cell.startsWith("\"") && cell.endsWith("\"");
-    return quoted ? cell.substring(1, cell.length() - 1) : cell;
+  private static boolean isPeak(List<String> cells) {
+    return cells.size() >= PEAK_WIDTH
+        && cells.stream().skip(6).allMatch(cell -> Fields.number(cell) != null);
   }
 
-  private static String column(List<String> columns, int index) {
-    return index < columns.size() ? columns.get(index) : ".";
+  private static boolean isBed12(List<String> row) {
+    List<String> cells = row.stream().filter(cell -> !cell.isEmpty()).toList();
+    return (row.size() == 12 || cells.size() == 12)
+        && Fields.isDigits(row.get(6))
+        && Fields.isDigits(row.get(7))
+        && Fields.isDigits(row.get(9))
+        && BLOCKS.matcher(row.get(10)).matches()
+        && BLOCKS.matcher(row.get(11)).matches();
+  }
+
+  private static boolean isStrand(String cell) {
+    return cell.isEmpty() || Fields.STRANDS.contains(cell);
+  }
+
+  private static String cell(List<String> cells, int column) {
+    return column < cells.size() ? cells.get(column) : "";
   }
 }

@@ -25,6 +25,10 @@ public final class ContigLengths {
     return new ContigLengths(sample, lengths);
   }
 
+  String sample() {
+    return sample;
+  }
+
   boolean has(String contig) {
     return lengths == null || lengths.containsKey(contig);
   }

@@ -5,12 +5,15 @@ import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.formats.text.Refusal;
 
 /** Reads the values that the region formats have in common. */
 final class Fields {
+  static final Set<String> STRANDS = Set.of("+", "-", ".", "*", "?");
+
   private static final int MOST_DIGITS = 15;
 
   /** Each piece of a line takes some hundred bytes of heap, however short it is. */

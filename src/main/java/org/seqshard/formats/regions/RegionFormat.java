@@ -4,10 +4,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The kinds of region file. */
 public enum RegionFormat {
   BED("bed"),
+  BED3("bed3"),
+  BED4("bed4"),
+  BED5("bed5"),
+  BED_GRAPH("bedGraph"),
   NARROW_PEAK("narrowPeak"),
   BROAD_PEAK("broadPeak"),
   GFF3("gff3"),
@@ -23,6 +28,16 @@ public enum RegionFormat {
   /** The name that users write, which is also the usual extension. */
   public String spelling() {
     return spelling;
+  }
+
+  /** How many columns mean what BED or bedGraph says. Later ones become attributes. */
+  int bedColumns() {
+    return switch (this) {
+      case BED3 -> 3;
+      case BED4, BED_GRAPH -> 4;
+      case BED5 -> 5;
+      default -> 6;
+    };
   }
 
   static Optional<RegionFormat> spelled(String name) {
@@ -41,22 +56,24 @@ public enum RegionFormat {
     if (line.matches("##gff-version\\s+3.*")) {
       return Optional.of(GFF3);
     }
-    if (line.startsWith("track") && line.contains("type=narrowPeak")) {
-      return Optional.of(NARROW_PEAK);
-    }
-    return line.startsWith("track") && line.contains("type=broadPeak")
-        ? Optional.of(BROAD_PEAK)
-        : Optional.empty();
+    return Stream.of(NARROW_PEAK, BROAD_PEAK, BED_GRAPH)
+        .filter(format -> line.startsWith("track") && line.contains("type=" + format.spelling))
+        .findFirst();
   }
 
   /** The format of a file that announces none. Its first row outweighs its extension. */
   static RegionFormat of(String firstRow, String fileName) {
     String extension =
         fileName.toLowerCase(Locale.ROOT).replaceFirst("\\.b?gz$", "").replaceFirst("^.*\\.", "");
-    RegionFormat named = spelled(extension.equals("gff") ? "gff3" : extension).orElse(BED);
+    RegionFormat named =
+        switch (extension) {
+          case "gff" -> GFF3;
+          case "bdg", "bg" -> BED_GRAPH;
+          default -> spelled(extension).orElse(BED);
+        };
     String[] columns = firstRow.split("\t", 10);
     if (columns.length >= 3 && Fields.isDigits(columns[1]) && Fields.isDigits(columns[2])) {
-      return named == NARROW_PEAK || named == BROAD_PEAK || named == VCF ? named : BED;
+      return named == GFF3 || named == GTF ? BED : named;
     }
     boolean nineColumns =
         columns.length >= 8
@@ -67,7 +84,7 @@ public enum RegionFormat {
       return named;
     }
     String attributes = columns.length > 8 ? columns[8].strip() : "";
-    if (attributes.matches("[^=\"]*=.*")) {
+    if (GffRows.hasGff3Syntax(attributes)) {
       return GFF3;
     }
     return attributes.contains(" ") || named == GTF ? GTF : GFF3;

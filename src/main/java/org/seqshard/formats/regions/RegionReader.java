@@ -2,7 +2,6 @@ package org.seqshard.formats.regions;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
@@ -11,11 +10,44 @@ import org.seqshard.formats.text.Refusal;
 
 /** Streams a BED, narrowPeak, broadPeak, GFF3, GTF or VCF file, plain or gzipped. */
 public final class RegionReader {
-  private RegionReader() {}
+  private final String fileName;
+  private final RegionOptions options;
+  private final RegionLines lines;
+  private final RowPlacer placer;
+  private final VcfRows vcf;
+  private final Echo echo;
+  private @Nullable RegionFormat format;
+  private @Nullable String columnNames;
+  private @Nullable RowParser parser;
+  private long records;
+
+  /** Hears the lines that a part of the file would need, as they are written. */
+  public interface Echo {
+    default void header(String line) {}
+
+    /** The contig is named as the sample names it. */
+    default void row(String contig, String line) {}
+  }
+
+  private RegionReader(
+      InputStream raw,
+      String fileName,
+      RegionOptions options,
+      ContigLengths contigs,
+      Consumer<Region> regions,
+      Echo echo) {
+    this.fileName = fileName;
+    this.options = options;
+    this.lines = new RegionLines(raw);
+    this.placer = new RowPlacer(fileName, options, contigs, regions);
+    this.vcf = new VcfRows(new Genotypes(options.column(), contigs.sample()));
+    this.echo = echo;
+    this.format = options.format();
+  }
 
   /**
    * Reads the whole stream and leaves it open. Every region lies within its contig. They come in
-   * the file's order, except that one which wraps over an origin comes last, in two pieces.
+   * the file's order, except that those which may wrap over an origin come last.
    */
   public static RegionSummary read(
       InputStream raw,
@@ -24,39 +56,31 @@ public final class RegionReader {
       ContigLengths contigs,
       Consumer<Region> regions)
       throws IOException {
-    return read(raw, fileName, options, contigs, regions, (_, _) -> {});
+    return read(raw, fileName, options, contigs, regions, new Echo() {});
   }
 
-  /** Also gives each row's contig, as the sample names it, and its line as written. */
   public static RegionSummary read(
       InputStream raw,
       String fileName,
       RegionOptions options,
       ContigLengths contigs,
       Consumer<Region> regions,
-      BiConsumer<String, String> rowLines)
+      Echo echo)
       throws IOException {
-    var lines = new Lines(raw);
-    var placer = new RowPlacer(fileName, options, contigs, regions);
-    RegionFormat format = options.format();
-    long records = 0;
+    return new RegionReader(raw, fileName, options, contigs, regions, echo).readAll();
+  }
+
+  private RegionSummary readAll() throws IOException {
     try {
       for (String line = lines.next(); line != null; line = lines.next()) {
-        String text = line.stripLeading();
-        if (text.startsWith("##FASTA") || (text.startsWith(">") && isGff(format))) {
-          lines.drain();
-          break;
-        } else if (text.isEmpty() || text.startsWith("#") || BedRows.isTrackLine(text)) {
-          format = format == null ? RegionFormat.declaredBy(text).orElse(null) : format;
-          placer.noteDirective(text);
-        } else if (text.startsWith(">")) {
+        if (line.startsWith("##FASTA") || (line.startsWith(">") && isGff(format))) {
+          lines.skipSequences();
+        } else if (line.startsWith(">")) {
           throw new Refusal("this looks like FASTA, not a region file.");
-        } else if (records > 0 || !BedRows.namesColumns(text)) {
-          format = format == null ? RegionFormat.of(text, fileName) : format;
-          Row row = parse(Lines.requireUtf8(line), format);
-          records++;
-          rowLines.accept(placer.contigOf(row), line);
-          placer.place(row, format, lines.number());
+        } else if (!RegionLines.isRow(line) || (records == 0 && BedHeader.namesColumns(line))) {
+          readHeader(line);
+        } else {
+          readRow(Lines.requireUtf8(line));
         }
       }
     } catch (Refusal refusal) {
@@ -70,15 +94,41 @@ public final class RegionReader {
         placer.skipped());
   }
 
-  static boolean isGff(@Nullable RegionFormat format) {
-    return format == RegionFormat.GFF3 || format == RegionFormat.GTF;
+  private void readHeader(String line) {
+    format = format == null ? RegionFormat.declaredBy(line).orElse(null) : format;
+    String uncommented = line.replaceFirst("^#\\s*", "");
+    columnNames = BedHeader.namesColumns(uncommented) ? uncommented : columnNames;
+    placer.noteDirective(line);
+    if (vcf.noteHeader(line)) {
+      echo.header(line);
+    }
   }
 
-  private static Row parse(String line, RegionFormat format) {
-    return switch (format) {
-      case BED, NARROW_PEAK, BROAD_PEAK -> BedRows.parse(line, format);
-      case GFF3, GTF -> GffRows.parse(line, format);
-      case VCF -> VcfRows.parse(line);
-    };
+  private void readRow(String line) throws IOException {
+    RegionFormat kind = format == null ? RegionFormat.of(line, fileName) : format;
+    format = kind;
+    parser = parser == null ? parserFor(kind, line) : parser;
+    Row row = parser.parse(line);
+    records++;
+    if (row != null) {
+      echo.row(placer.contigOf(row), line);
+      placer.place(row, kind, lines.number());
+    }
+  }
+
+  private RowParser parserFor(RegionFormat kind, String firstRow) throws IOException {
+    if (kind == RegionFormat.VCF) {
+      return vcf;
+    }
+    if (options.column() != null && !options.column().equals(RegionOptions.ALL_SITES)) {
+      throw new Refusal("the option column is for VCF, but this file is " + kind.spelling() + ".");
+    }
+    return isGff(kind)
+        ? line -> GffRows.parse(line, kind)
+        : new BedRows(kind, options.format() == null, columnNames, lines.rowsFrom(firstRow));
+  }
+
+  static boolean isGff(@Nullable RegionFormat format) {
+    return format == RegionFormat.GFF3 || format == RegionFormat.GTF;
   }
 }

@@ -6,51 +6,64 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
 import org.seqshard.common.Strand;
-import org.seqshard.common.Suggestion;
+import org.seqshard.formats.regions.RegionOptions.Allowance;
 import org.seqshard.formats.text.Refusal;
 
 /** Checks the rows of one file against their contigs and makes regions of them. */
 final class RowPlacer {
   private static final Pattern SEQUENCE_REGION =
       Pattern.compile("##sequence-region\\s+(\\S+)\\s+\\d+\\s+(\\d{1,15})\\s*");
+  private static final Pattern VCF_CONTIG =
+      Pattern.compile("##contig=(?=.*?[<,]ID=([^,>]++))(?=.*?[<,]length=(\\d{1,15})[,>])");
   private static final long MOST_WAITING_BYTES = 16 << 20;
-  private static final int MOST_SUGGESTED_TYPES = 100;
 
   private final String fileName;
   private final RegionOptions options;
   private final ContigLengths contigs;
   private final Consumer<Region> out;
-  private final Map<String, Long> declaredLengths = new HashMap<>();
+  private final RowChoice choice;
+  private final Map<String, Long> declaredEnds = new HashMap<>();
   private final Set<String> circular = new HashSet<>();
-  private final List<PastEnd> waiting = new ArrayList<>();
-  private final Set<String> otherTypes = new TreeSet<>();
-  private @Nullable String unmetType;
+  private final Set<String> takenAsLinear = new HashSet<>();
+  private final List<Placed> waiting = new ArrayList<>();
   private long waitingBytes;
   private long regions;
   private long skipped;
 
-  /** A row that is right only if some row of the file, earlier or later, says Is_circular. */
-  private record PastEnd(Row row, RegionFormat format, long length, long line) {}
+  /**
+   * A row on its contig.
+   *
+   * @param bound where rows must end: at the contig's end, or that of its ##sequence-region
+   */
+  private record Placed(Row row, RegionFormat format, long length, long bound, long line) {}
 
   RowPlacer(String fileName, RegionOptions options, ContigLengths contigs, Consumer<Region> out) {
     this.fileName = fileName;
     this.options = options;
     this.contigs = contigs;
     this.out = out;
+    this.choice = new RowChoice(options);
   }
 
   void noteDirective(String line) {
-    if (line.startsWith("##sequence-region")) {
-      Matcher region = SEQUENCE_REGION.matcher(line);
-      if (region.matches() && contigs.has(alias(region.group(1)))) {
-        declaredLengths.merge(region.group(1), Long.parseLong(region.group(2)), Math::max);
+    Matcher region = SEQUENCE_REGION.matcher(line);
+    if (region.matches() && contigs.has(alias(region.group(1)))) {
+      declaredEnds.merge(region.group(1), Long.parseLong(region.group(2)), Math::max);
+    }
+    Matcher contig = VCF_CONTIG.matcher(line);
+    if (contig.lookingAt() && contigs.has(alias(contig.group(1)))) {
+      long length = contigs.length(alias(contig.group(1)));
+      long declared = Long.parseLong(contig.group(2));
+      // Some tools write 0 for a length that they do not know.
+      if (declared != length && declared != 0 && length != ContigLengths.LONGEST) {
+        throw new Refusal(
+            "the header gives %s length %d, but in sample %s it has %d. Is this file for another assembly?"
+                .formatted(Refusal.quote(contig.group(1)), declared, contigs.sample(), length));
       }
     }
   }
@@ -63,114 +76,124 @@ final class RowPlacer {
     return options.aliases().getOrDefault(name, name);
   }
 
+  private boolean allows(Allowance allowance) {
+    return options.allowances().contains(allowance);
+  }
+
   void place(Row row, RegionFormat format, long line) {
-    if (options.skipAbsent() && !contigs.has(contigOf(row))) {
+    if (allows(Allowance.SKIP_ABSENT) && !contigs.has(contigOf(row))) {
       skipped++;
       return;
     }
-    long length =
-        Math.min(
-            contigs.length(contigOf(row)),
-            declaredLengths.getOrDefault(row.chrom(), ContigLengths.LONGEST));
+    long length = contigs.length(contigOf(row));
+    long bound = Math.min(length, declaredEnds.getOrDefault(row.chrom(), length));
     boolean gff = RegionReader.isGff(format);
     if (row.start() < 0 || row.start() + (gff ? 1 : 0) > row.end()) {
-      throw misplaced(row, format, length);
+      throw misplaced(row, format, bound);
     }
     if (gff && "true".equalsIgnoreCase(row.attributes().get("Is_circular"))) {
+      if (takenAsLinear.contains(row.chrom())) {
+        throw new Refusal("Is_circular comes too long after the contig's rows. Put it first.");
+      }
       circular.add(row.chrom());
     }
-    if (row.end() <= length) {
-      emit(row, format, row.end(), length);
-    } else if (format == RegionFormat.VCF && row.start() == length && row.end() == length + 1) {
-      // POS = length + 1 stands for the telomere.
-      emit(row, format, length, length);
-    } else if (format == RegionFormat.GFF3 && canWrap(row, length)) {
-      waiting.add(new PastEnd(row, format, length, line));
+    var placed =
+        new Placed(row, format, length == ContigLengths.LONGEST ? bound : length, bound, line);
+    if (format == RegionFormat.GFF3 && passesAnEnd(placed)) {
+      // Some row of the file, earlier or later, may say Is_circular.
+      waiting.add(placed);
       waitingBytes += row.bytes();
       if (waitingBytes > MOST_WAITING_BYTES) {
-        wrapWaitingRows();
+        placeWaitingRows();
       }
     } else {
-      throw misplaced(row, format, length);
+      emit(placed, false);
     }
   }
 
-  private static boolean canWrap(Row row, long length) {
-    return row.end() - row.start() <= length && row.end() <= 2 * length;
+  private boolean passesAnEnd(Placed placed) {
+    Row row = placed.row;
+    if (options.promoters() != null && choice.matches(row, placed.format)) {
+      Row promoter = options.promoters().of(row);
+      if (promoter.start() < 0 || promoter.end() > placed.length) {
+        return true;
+      }
+    }
+    return row.end() > placed.bound;
   }
 
   void finish() {
-    wrapWaitingRows();
-    if (regions == 0 && unmetType != null) {
-      throw new Refusal(
-              "no row has type %s.%s"
-                  .formatted(
-                      Refusal.quote(unmetType), Suggestion.didYouMean(unmetType, otherTypes)))
-          .at(fileName, 1);
+    placeWaitingRows();
+    try {
+      choice.requireSome();
+    } catch (Refusal refusal) {
+      throw refusal.at(fileName, 1);
     }
   }
 
-  private void wrapWaitingRows() {
-    for (PastEnd past : waiting) {
+  private void placeWaitingRows() {
+    for (Placed placed : waiting) {
       try {
-        if (!circular.contains(past.row.chrom())) {
-          throw misplaced(past.row, past.format, past.length);
+        boolean wraps = circular.contains(placed.row.chrom());
+        if (!wraps) {
+          takenAsLinear.add(placed.row.chrom());
         }
-        emit(past.row, past.format, past.row.end(), past.length);
+        emit(placed, wraps);
       } catch (Refusal refusal) {
-        throw refusal.at(fileName, past.line);
+        throw refusal.at(fileName, placed.line);
       }
     }
     waiting.clear();
     waitingBytes = 0;
   }
 
-  private void emit(Row row, RegionFormat format, long end, long length) {
-    RegionOptions.Promoters promoters = options.promoters();
-    boolean impliesGenes = promoters != null && RegionReader.isGff(format);
-    String wanted = options.type() == null && impliesGenes ? "gene" : options.type();
-    String contig = contigOf(row);
-    if (wanted != null && !wanted.equals(row.type())) {
-      unmetType = wanted;
-      if (row.type() != null && otherTypes.size() < MOST_SUGGESTED_TYPES) {
-        otherTypes.add(row.type());
+  private void emit(Placed placed, boolean wraps) {
+    Row row = placed.row;
+    long length = placed.length;
+    if (row.end() > placed.bound && !mayOverhang(placed, wraps)) {
+      throw misplaced(row, placed.format, placed.bound);
+    }
+    if (!choice.takes(row, placed.format)) {
+      return;
+    }
+    if (options.promoters() != null) {
+      if (row.strand() == Strand.NONE) {
+        if (!allows(Allowance.SKIP_UNSTRANDED)) {
+          throw new Refusal(
+              "the row has no strand, so its promoter could be at either end. The track option"
+                  + " unstranded=skip leaves such rows out.");
+        }
+        skipped++;
+        return;
       }
-    } else if (promoters != null) {
-      give(promoter(row, contig, length, promoters));
-    } else if (end <= length) {
-      give(row.at(contig, row.start(), end));
-    } else {
-      if (row.start() < length) {
-        give(row.at(contig, row.start(), length));
-      }
-      give(row.at(contig, Math.max(0, row.start() - length), end - length));
+      row = options.promoters().of(row);
+    }
+    if (!wraps) {
+      give(row, Math.clamp(row.start(), 0, length), Math.clamp(row.end(), 0, length));
+      return;
+    }
+    long start = Math.floorMod(row.start(), length);
+    long end = start + Math.min(row.end() - row.start(), length);
+    give(row, start, Math.min(end, length));
+    if (end > length) {
+      give(row, 0, end - length);
     }
   }
 
-  private static Region promoter(
-      Row gene, String contig, long length, RegionOptions.Promoters bases) {
-    if (gene.strand() == Strand.NONE) {
-      throw new Refusal("the row has no strand, so its promoter could be at either end.");
+  private boolean mayOverhang(Placed placed, boolean wraps) {
+    Row row = placed.row;
+    long length = placed.length;
+    if (wraps) {
+      return row.end() - row.start() <= length && row.end() <= 2 * length;
     }
-    boolean plus = gene.strand() == Strand.PLUS;
-    long head = plus ? gene.start() : gene.end();
-    if (gene.end() > length && (!plus || head >= length)) {
-      head -= length;
-    }
-    return new Region(
-        contig,
-        Math.max(0, head - (plus ? bases.upstream() : bases.downstream())),
-        Math.min(length, head + (plus ? bases.downstream() : bases.upstream())),
-        gene.strand(),
-        gene.name(),
-        gene.score(),
-        "promoter",
-        gene.attributes());
+    boolean telomere =
+        placed.format == RegionFormat.VCF && row.start() == length && row.end() == length + 1;
+    return telomere || (allows(Allowance.CLIP_OVERHANG) && row.start() < length);
   }
 
-  private void give(Region region) {
+  private void give(Row row, long start, long end) {
     regions++;
-    out.accept(region);
+    out.accept(row.at(contigOf(row), start, end));
   }
 
   /** Speaks in the file's own coordinates. */
@@ -183,10 +206,13 @@ final class RowPlacer {
             : start > row.end()
                 ? "start %d is after end %d".formatted(start, row.end())
                 : "end %d is past the contig's end".formatted(row.end());
+    boolean overhangs = row.start() >= 0 && row.start() < length && row.end() > length;
+    String advice = overhangs ? " The track option overhang=clip cuts such rows short." : "";
     return new Refusal(
         length == ContigLengths.LONGEST
             ? cause + "."
-            : "%s; %s has length %d.".formatted(cause, Refusal.quote(row.chrom()), length));
+            : "%s; %s has length %d.%s"
+                .formatted(cause, Refusal.quote(row.chrom()), length, advice));
   }
 
   long regions() {

@@ -1,28 +1,57 @@
 package org.seqshard.formats.regions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
+import java.net.URLDecoder;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.formats.text.Refusal;
 
 /** Parses VCF records into the stretch of the reference that each one covers. */
-final class VcfRows {
+final class VcfRows implements RowParser {
   private static final Splitter TABS = Splitter.on('\t').trimResults();
   private static final Splitter COMMAS = Splitter.on(',');
-  private static final Splitter COLONS = Splitter.on(':');
   private static final Splitter SEMICOLONS = Splitter.on(';').omitEmptyStrings();
   private static final int FIRST_SAMPLE = 9;
   private static final String BLOCK = "REF_BLOCK";
+  private static final Set<String> POINTS = Set.of("INS", "BND", "TRA", "CTX");
   private static final Set<String> SPANNING = Set.of("DEL", "DUP", "INV", "CNV");
 
-  private VcfRows() {}
+  private static final Set<String> COLUMN_KEYS = Set.of("REF", "ALT", "QUAL", "FILTER", "GT");
+  private static final Pattern BEFORE_ESCAPES =
+      Pattern.compile("##fileformat=VCFv(3|4\\.[012]\\b)");
+  private static final Pattern ESCAPE = Pattern.compile("(?i)%(3[ABD]|25|2C|0[9AD])");
 
-  static Row parse(String line) {
+  private final Genotypes genotypes;
+  private boolean escaped = true;
+
+  VcfRows(Genotypes genotypes) {
+    this.genotypes = genotypes;
+  }
+
+  /** Whether a line of the header changes how records are read. */
+  boolean noteHeader(String line) {
+    if (line.startsWith("##fileformat=VCF")) {
+      escaped = !BEFORE_ESCAPES.matcher(line).lookingAt();
+    } else if (line.startsWith("#CHROM\tPOS")) {
+      genotypes.noteHeader(line);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  @Override
+  public @Nullable Row parse(String line) {
     // The samples' columns stay in one piece, since there can be a million.
     List<String> columns = TABS.limit(FIRST_SAMPLE + 1).splitToList(line.stripTrailing());
     if (columns.size() < 8) {
@@ -42,25 +71,44 @@ final class VcfRows {
     for (String pair :
         Fields.split(SEMICOLONS, columns.get(7).equals(".") ? "" : columns.get(7), "INFO keys")) {
       String[] sides = pair.split("=", 2);
-      attributes.putIfAbsent(sides[0], sides.length > 1 ? GffRows.decode(sides[1]) : "true");
+      String key = COLUMN_KEYS.contains(sides[0]) ? "INFO/" + sides[0] : sides[0];
+      attributes.putIfAbsent(key, sides.length > 1 ? decode(sides[1]) : "true");
     }
 
     long end = position - 1 + ref.length();
     Set<String> types = new LinkedHashSet<>();
     List<String> alleles = Fields.split(COMMAS, columns.get(4), "alleles");
     List<String> lengths = Fields.split(COMMAS, attributes.getOrDefault("SVLEN", "."), "lengths");
-    for (int i = 0; i < alleles.size(); i++) {
+    String keys = columns.size() > FIRST_SAMPLE ? columns.get(FIRST_SAMPLE - 1) : "";
+    String cells = columns.size() > FIRST_SAMPLE ? columns.get(FIRST_SAMPLE) : "";
+    String own = genotypes.cellOf(cells);
+    var carried = new BitSet();
+    if (own == null) {
+      carried.set(0, alleles.size());
+    } else {
+      String call = Genotypes.call(keys, own);
+      attributes.put("GT", call);
+      carried = Genotypes.carried(call, alleles.size());
+    }
+    if (carried.isEmpty()) {
+      return null;
+    }
+    // END may then lie on the other contig.
+    boolean oneContig = attributes.getOrDefault("CHR2", columns.get(0)).equals(columns.get(0));
+    for (int i : carried.stream().toArray()) {
       String type = type(ref, alleles.get(i));
       types.add(type);
-      String length = i < lengths.size() ? lengths.get(i) : ".";
-      if (SPANNING.contains(type) && !length.equals(".")) {
-        end = Math.max(end, position + Math.abs(Fields.signedPosition("SVLEN", length)));
-      } else if (alleles.get(i).startsWith("<") && !type.equals("INS") && !type.equals("BND")) {
+      String stated = SPANNING.contains(type) && i < lengths.size() ? lengths.get(i) : ".";
+      // Up to VCF 4.3 this is the change in length, which for an inversion is 0.
+      long length = stated.equals(".") ? 0 : Math.abs(Fields.signedPosition("SVLEN", stated));
+      if (length > 0) {
+        end = Math.max(end, position + length);
+      } else if (alleles.get(i).startsWith("<") && !POINTS.contains(type) && oneContig) {
         end = Math.max(end, statedEnd(position, attributes));
       }
     }
     if (types.contains(BLOCK)) {
-      end = Math.max(end, blockEnd(position, columns, attributes));
+      end = Math.max(end, blockEnd(position, keys, own == null ? cells : own, attributes));
     }
     if (types.size() > 1) {
       types.remove(BLOCK);
@@ -74,6 +122,12 @@ final class VcfRows {
         Fields.score(columns.get(5), "QUAL", attributes),
         types.size() == 1 ? types.iterator().next() : "MIXED",
         attributes);
+  }
+
+  private String decode(String value) {
+    return escaped && value.indexOf('%') >= 0
+        ? ESCAPE.matcher(value).replaceAll(found -> URLDecoder.decode(found.group(), UTF_8))
+        : value;
   }
 
   private static String type(String ref, String allele) {
@@ -105,15 +159,11 @@ final class VcfRows {
   }
 
   /** VCF 4.5 gives a block's length for each sample, in the FORMAT field LEN. */
-  private static long blockEnd(long position, List<String> columns, Map<String, String> info) {
+  private static long blockEnd(long position, String keys, String cells, Map<String, String> info) {
     long end = Math.max(statedEnd(position, info), endOf(position, info.getOrDefault("LEN", ".")));
-    int field =
-        columns.size() > FIRST_SAMPLE
-            ? Iterables.indexOf(COLONS.split(columns.get(8)), "LEN"::equals)
-            : -1;
-    if (field >= 0) {
-      for (String sample : TABS.split(columns.get(FIRST_SAMPLE))) {
-        String length = COLONS.splitToStream(sample).skip(field).findFirst().orElse(".");
+    if (keys.contains("LEN")) {
+      for (String cell : TABS.split(cells)) {
+        String length = Objects.requireNonNullElse(Genotypes.field(keys, cell, "LEN"), ".");
         end = Math.max(end, endOf(position, length));
       }
     }

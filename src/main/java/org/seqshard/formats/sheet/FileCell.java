@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.formats.text.Refusal;
@@ -54,12 +56,20 @@ record FileCell(String name, List<String> options) {
         continue;
       }
       Path path = readable(folder, option.substring(ALIAS_FILE.length()));
+      Map<String, SheetTable.Line> byName = new HashMap<>();
       for (SheetTable.Line line : SheetTable.read(path)) {
-        if (line.cells().getFirst().startsWith("#")) {
+        if (line.commented()) {
           continue;
         }
         if (line.cells().size() != 2) {
           throw new Refusal("an alias is two cells: the name in the file and the one in the FASTA.")
+              .at(path.toString(), line.number());
+        }
+        SheetTable.Line earlier = byName.putIfAbsent(line.cells().getFirst(), line);
+        if (earlier != null && !earlier.cells().equals(line.cells())) {
+          throw new Refusal(
+                  "%s has another alias on line %d. Keep one."
+                      .formatted(Refusal.quote(line.cells().getFirst()), earlier.number()))
               .at(path.toString(), line.number());
         }
         expanded.add("alias=" + String.join("\t", line.cells()));

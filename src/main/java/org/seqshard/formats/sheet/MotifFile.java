@@ -6,14 +6,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.seqshard.formats.text.Refusal;
 
 /**
- * Reads a list of motifs: FASTA, or TSV or CSV. A table either has a header that names a column
- * {@code motif} or {@code sequence}, or has in each row a motif, alone or after its name.
+ * Reads a list of motifs: FASTA, or TSV or CSV. A table either has a header that names the column
+ * of motifs, or has in each row a motif, alone or after its name.
  */
 public final class MotifFile {
   private static final Pattern LETTERS = Pattern.compile("(?i)[ACGTURYSWKMBDHVN]++");
+
+  private static final Pattern BASES = Pattern.compile("(?i)[ACGTUN]{4,}+");
+  private static final Pattern NUMBER_SIGN = Pattern.compile("#\\d++");
+
+  /** What a header may call the letters, most telling first: a guide's name is often "sgRNA". */
+  private static final List<Pattern> LETTERS_COLUMNS =
+      patterns(
+          "motif",
+          "sequence",
+          "(.*[ _.-])?seq(uence)?",
+          "(s?g|cr)?[rd]na|guide|(proto)?spacer|primer|probe|oligo|barcode|pattern");
+
+  private static final List<Pattern> NAME_COLUMNS =
+      patterns(
+          "name", "id", "(motif|guide|s?grna|primer|probe|oligo|seq(uence)?)[ _.-]?(id|name)?");
 
   /** A motif that was given no name is named by its letters. */
   public record Entry(String name, String letters) {}
@@ -22,6 +38,10 @@ public final class MotifFile {
   private long line = 1;
 
   private MotifFile() {}
+
+  private static List<Pattern> patterns(String... names) {
+    return Stream.of(names).map(name -> Pattern.compile(name, Pattern.CASE_INSENSITIVE)).toList();
+  }
 
   public static List<Entry> read(Path path) throws IOException {
     String text = SheetTable.text(path);
@@ -55,20 +75,22 @@ public final class MotifFile {
   }
 
   private void readTable(List<SheetTable.Line> all) {
-    var rows = all.stream().filter(row -> !row.cells().getFirst().startsWith("#")).toList();
-    List<String> header =
-        rows.stream()
-            .limit(1)
-            .flatMap(row -> row.cells().stream())
-            .map(cell -> cell.toLowerCase(Locale.ROOT))
-            .toList();
-    int lettersColumn = header.indexOf(header.contains("motif") ? "motif" : "sequence");
-    for (SheetTable.Line row : rows.subList(lettersColumn < 0 ? 0 : 1, rows.size())) {
+    var rows = all.stream().filter(row -> !isComment(row)).toList();
+    List<String> first = rows.isEmpty() ? List.of() : rows.getFirst().cells();
+    int lettersColumn =
+        first.stream().anyMatch(BASES.asMatchPredicate()) ? -1 : column(first, LETTERS_COLUMNS, -1);
+    if (lettersColumn >= 0) {
+      int nameColumn = column(first, NAME_COLUMNS, lettersColumn);
+      for (SheetTable.Line row : rows.subList(1, rows.size())) {
+        line = row.number();
+        add(cell(row.cells(), nameColumn), cell(row.cells(), lettersColumn));
+      }
+      return;
+    }
+    for (SheetTable.Line row : rows) {
       line = row.number();
       List<String> cells = row.cells();
-      if (lettersColumn >= 0) {
-        add(cell(cells, header.indexOf("name")), cell(cells, lettersColumn));
-      } else if (cells.size() == 1) {
+      if (cells.size() == 1) {
         add("", cells.getFirst());
       } else if (cells.stream().skip(2).allMatch(String::isEmpty)) {
         add(cells.get(0), cells.get(1));
@@ -76,6 +98,50 @@ public final class MotifFile {
         throw new Refusal("a list of more than two columns needs a header with name and motif.");
       }
     }
+    if (startsWithAWord()) {
+      line = rows.getFirst().number();
+      throw new Refusal(
+          "%s may be a motif or a column's name. Start the list with the header name,motif."
+              .formatted(Refusal.quote(motifs.getFirst().letters())));
+    }
+  }
+
+  /** Many words are spelled with IUPAC letters. One is not taken for a motif above plain ones. */
+  private boolean startsWithAWord() {
+    String first = motifs.isEmpty() ? "" : motifs.getFirst().letters();
+    return motifs.size() > 1
+        && !first.equals(first.toUpperCase(Locale.ROOT))
+        && motifs.stream()
+            .skip(1)
+            .map(Entry::letters)
+            .allMatch(
+                later -> BASES.matcher(later).matches() && later.length() > 2 * first.length());
+  }
+
+  /** Names such as #1 are common. Another # before a motif may mean either. */
+  private boolean isComment(SheetTable.Line row) {
+    String first = row.cells().getFirst();
+    if (!row.commented() || (NUMBER_SIGN.matcher(first).matches() && row.cells().size() > 1)) {
+      return false;
+    }
+    if (first.matches("#[^\\s#].*") && row.cells().stream().anyMatch(BASES.asMatchPredicate())) {
+      line = row.number();
+      throw new Refusal(
+          "%s may be a name or a comment. Put a name in quotes, or a space after a comment's #."
+              .formatted(Refusal.quote(first)));
+    }
+    return true;
+  }
+
+  private static int column(List<String> header, List<Pattern> names, int taken) {
+    for (Pattern name : names) {
+      for (int column = 0; column < header.size(); column++) {
+        if (column != taken && name.matcher(header.get(column)).matches()) {
+          return column;
+        }
+      }
+    }
+    return -1;
   }
 
   private static String cell(List<String> cells, int column) {

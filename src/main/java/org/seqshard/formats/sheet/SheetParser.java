@@ -60,7 +60,8 @@ final class SheetParser {
   }
 
   private void parse(List<String> required) throws IOException {
-    List<SheetTable.Line> rows = SheetTable.read(sheet);
+    List<SheetTable.Line> rows =
+        SheetTable.read(sheet).stream().dropWhile(SheetTable.Line::commented).toList();
     line = rows.isEmpty() ? 1 : rows.getFirst().number();
     for (String cell : rows.isEmpty() ? List.<String>of() : rows.getFirst().cells()) {
       addColumn(cell);
@@ -73,13 +74,19 @@ final class SheetParser {
                   String.join("\" or \"", missing), Refusal.quote(String.join(", ", columns))));
     } else if (columns.contains(FASTA) && !required.contains(FASTA)) {
       note("a sheet of changes to stored samples has no fasta column.");
-    } else if (rows.size() == 1) {
-      note("the sheet has no samples below its header.");
     } else {
       for (SheetTable.Line row : rows.subList(1, rows.size())) {
         line = row.number();
-        addRow(row.cells());
+        if (!row.commented()) {
+          addRow(row.cells());
+        } else if (row.cells().stream().skip(1).anyMatch(cell -> !cell.isEmpty())) {
+          note(
+              "the row starts with #. Delete it if it is left out, or else put its first cell in quotes.");
+        }
       }
+    }
+    if (problems.isEmpty() && samples.isEmpty() && amendments.isEmpty()) {
+      note("the sheet has no samples below its header.");
     }
     if (!problems.isEmpty()) {
       throw new SeqshardException(ErrorCode.BAD_INPUT, String.join("\n", problems));

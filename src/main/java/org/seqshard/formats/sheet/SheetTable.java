@@ -1,6 +1,7 @@
 package org.seqshard.formats.sheet;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -10,9 +11,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.text.Lines;
@@ -24,13 +26,20 @@ final class SheetTable {
   static final CharMatcher INVISIBLE =
       CharMatcher.whitespace().or(CharMatcher.anyOf("\u200b\ufeff"));
 
-  /** A comment, or Excel's note of the separator. */
-  private static final Pattern PREAMBLE = Pattern.compile("#|sep=.?$");
+  /** Excel's note of the separator. */
+  private static final Pattern SEPARATOR_NOTE = Pattern.compile("sep=.?");
+
+  private static final Pattern KNOWN_COLUMN =
+      Pattern.compile("(?i)\\W*+(sample|fasta|tags|name|motif|sequence)\\W*+");
 
   private static final int MOST_CHARS = 128 << 20;
 
-  /** A row that has something in it. */
-  record Line(long number, List<String> cells) {}
+  /**
+   * A row that has something in it.
+   *
+   * @param commented whether it starts with a # that is not in quotes
+   */
+  record Line(long number, List<String> cells, boolean commented) {}
 
   private SheetTable() {}
 
@@ -45,19 +54,24 @@ final class SheetTable {
 
   static List<Line> rows(String text, Path path) throws IOException {
     List<Line> rows = new ArrayList<>();
+    List<String> lines = text.lines().toList();
+    char separator = separator(lines);
     try (CsvReader<CsvRecord> reader =
         CsvReader.builder()
-            .fieldSeparator(separator(text))
-            .trimWhitespacesAroundQuotes(separator(text) != '\t')
+            .fieldSeparator(separator)
+            .trimWhitespacesAroundQuotes(separator != '\t')
             .allowUnclosedQuote(false)
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .ofCsvRecord(text)) {
       for (CsvRecord row : reader) {
         List<String> cells = row.getFields().stream().map(INVISIBLE::trimFrom).toList();
-        boolean isPreamble = rows.isEmpty() && PREAMBLE.matcher(cells.getFirst()).lookingAt();
-        if (!isPreamble && !cells.stream().allMatch(String::isEmpty)) {
-          rows.add(new Line(row.getStartingLineNumber(), cells));
+        long number = row.getStartingLineNumber();
+        refuseSwallowedRows(row, separator, path);
+        boolean isNote = rows.isEmpty() && SEPARATOR_NOTE.matcher(cells.getFirst()).matches();
+        if (!isNote && !cells.stream().allMatch(String::isEmpty)) {
+          String written = INVISIBLE.trimLeadingFrom(lines.get((int) number - 1));
+          rows.add(new Line(number, cells, written.startsWith("#") && !cells.getFirst().isEmpty()));
         }
       }
     } catch (CsvParseException _) {
@@ -88,13 +102,38 @@ final class SheetTable {
     }
   }
 
-  /** Excel writes semicolons where the comma is the decimal mark. */
-  private static char separator(String text) {
+  /** A lone quote, as a ditto mark or for inches, opens a cell that runs on to the next one. */
+  private static void refuseSwallowedRows(CsvRecord row, char separator, Path path) {
+    int inARow = Math.max(1, row.getFieldCount() - 1);
+    for (String cell : row.getFields()) {
+      if (cell.contains("\n") && CharMatcher.is(separator).countIn(cell) >= inARow) {
+        throw new Refusal(
+                "a quote opens a cell that takes in the rows below it. Write a quote that is"
+                    + " meant as text twice, within quotes.")
+            .at(path.toString(), row.getStartingLineNumber());
+      }
+    }
+  }
+
+  /** Excel writes semicolons where the comma is the decimal mark, and leaves commas unquoted. */
+  private static char separator(List<String> lines) {
     String header =
-        text.lines()
+        lines.stream()
             .filter(line -> !line.isBlank() && !line.startsWith("#"))
             .findFirst()
+            .or(() -> lines.stream().filter(line -> !line.isBlank()).reduce((_, last) -> last))
             .orElse("");
-    return Stream.of('\t', ',', ';').filter(c -> header.indexOf(c) >= 0).findFirst().orElse('\t');
+    if (header.contains("\t") || !CharMatcher.anyOf(",;").matchesAnyOf(header)) {
+      return '\t';
+    }
+    return Collections.max(
+        List.of(',', ';'),
+        Comparator.<Character>comparingLong(
+                c ->
+                    Splitter.on(c)
+                        .splitToStream(header)
+                        .filter(KNOWN_COLUMN.asMatchPredicate())
+                        .count())
+            .thenComparingInt(c -> CharMatcher.is(c).countIn(header)));
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,26 +55,42 @@ final class SplitFasta {
   /** Gives each part the rows on its own contigs, reading the file once. */
   Map<String, TrackInput> split(TrackInput shared) throws IOException {
     var rows = new Spool();
+    var strays = new Spool();
+    var header = new StringBuilder();
+    Set<String> withRegions = new HashSet<>();
     String trackFile = shared.file().name();
+    var echo =
+        new RegionReader.Echo() {
+          @Override
+          public void header(String line) {
+            header.append(line).append('\n');
+          }
+
+          @Override
+          public void row(String contig, String line) {
+            // Rows on no contig at all go to one sample, which skips and counts them.
+            boolean known = lengths.containsKey(contig);
+            append(known ? rows : strays, known ? partOf(contig) : firstPart(), line + "\n");
+          }
+        };
     RegionSummary summary;
     try (InputStream raw = shared.file().open()) {
       summary =
           RegionReader.read(
               raw,
               trackFile,
-              shared.options(),
+              shared.options().with(List.of("column=" + RegionOptions.ALL_SITES)),
               ContigLengths.of(fileName, lengths),
-              _ -> {},
-              (contig, line) -> {
-                // Rows on no contig at all go to one sample, which skips and counts them.
-                String part = lengths.containsKey(contig) ? partOf(contig) : firstPart();
-                append(rows, part, line + "\n");
-              });
+              region -> withRegions.add(partOf(region.chrom())),
+              echo);
     }
     RegionOptions options = shared.options().with(List.of("format=" + summary.format().spelling()));
+    InputFile head = InputFile.ofText(trackFile, header.toString());
     Map<String, TrackInput> byPart = new HashMap<>();
     for (String part : parts()) {
-      byPart.put(part, new TrackInput(rows.part(part, trackFile), options));
+      // The whole file has the type that is asked for, so a part may lack it.
+      InputFile own = withRegions.contains(part) ? head.then(rows.part(part, trackFile)) : head;
+      byPart.put(part, new TrackInput(own.then(strays.part(part, trackFile)), options));
     }
     return byPart;
   }

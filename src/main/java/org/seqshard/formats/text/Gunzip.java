@@ -19,6 +19,7 @@ final class Gunzip extends InputStream {
   private @Nullable InputStream members;
   private boolean awaitsEndBlock;
   private boolean inHeader = true;
+  private boolean endedAMember;
   private long headerBytes;
 
   Gunzip(InputStream raw) {
@@ -61,6 +62,11 @@ final class Gunzip extends InputStream {
     } catch (EOFException _) {
       throw new Refusal("the gzip data is truncated. Copy the file again.");
     } catch (IOException | IllegalArgumentException damage) {
+      if (inHeader && endedAMember) {
+        throw new Refusal(
+            "the gzip data is followed by padding, or by a part that is damaged or truncated. If"
+                + " zcat reads the file with no warning, give what it prints.");
+      }
       throw new Refusal(
           "the gzip data is damaged or truncated (%s). Copy the file again."
               .formatted(damage.getMessage()));
@@ -83,6 +89,7 @@ final class Gunzip extends InputStream {
   private void endMember(GzipParameters member) {
     awaitsEndBlock = isBgzipData(member);
     inHeader = true;
+    endedAMember = true;
   }
 
   /** A cut between bgzip blocks leaves valid gzip; only the missing empty last block shows it. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -28,6 +29,12 @@ public record InputFile(String name, long bytes, Opener opener) {
   public static InputFile ofText(String name, String text) {
     byte[] utf8 = text.getBytes(UTF_8);
     return new InputFile(name, utf8.length, () -> new ByteArrayInputStream(utf8));
+  }
+
+  /** These bytes, and then those of another file. */
+  public InputFile then(InputFile next) {
+    return new InputFile(
+        name, bytes + next.bytes, () -> new SequenceInputStream(open(), next.open()));
   }
 
   public InputStream open() throws IOException {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,13 +79,6 @@ public final class Lines {
       }
     }
     return line.toString(UTF_8);
-  }
-
-  /** Reads to the end, where a gzip stream shows whether it is whole. */
-  public void drain() throws IOException {
-    if (text != null) {
-      text.transferTo(OutputStream.nullOutputStream());
-    }
   }
 
   public static String requireUtf8(String line) {

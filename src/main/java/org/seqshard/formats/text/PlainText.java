@@ -56,6 +56,11 @@ final class PlainText {
     if (start.startsWith("<!doctype") || start.startsWith("<html") || start.startsWith("<?xml")) {
       throw new Refusal("this looks like a saved web page (HTML). Download the file itself.");
     }
+    if (start.startsWith("@hd\t") || start.startsWith("@sq\t")) {
+      throw new Refusal(
+          "this looks like SAM reads or a Picard interval list, which counts from 1. Convert a"
+              + " list with Picard's IntervalListToBed.");
+    }
     if (start.startsWith("@")) {
       throw new Refusal("this looks like FASTQ or SAM reads. Give an assembly or its regions.");
     }

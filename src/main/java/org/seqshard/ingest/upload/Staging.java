@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
@@ -91,19 +92,18 @@ public final class Staging implements AutoCloseable {
     return admit(
         workspace ->
             switch (target) {
-              case TrackTarget.OfUpload(String receipt) -> trackOfUpload(file, receipt, workspace);
+              case TrackTarget.OfUpload upload -> trackOfUpload(file, upload, workspace);
               case TrackTarget.OfSample(String name) -> trackOfSample(file, name, workspace);
             });
   }
 
-  private TrackReceipt trackOfUpload(TrackFile file, String receipt, Workspace workspace)
-      throws IOException {
-    Upload genome = Receipts.parse(receipt, FileKind.STAGED_GENOME);
+  private TrackReceipt trackOfUpload(
+      TrackFile file, TrackTarget.OfUpload target, Workspace workspace) throws IOException {
+    Upload genome = Receipts.parse(target.upload(), FileKind.STAGED_GENOME);
+    String label = Objects.requireNonNullElse(target.sample(), genome.getLabel());
     try (var _ = ContigRoom.of(genome.getContigs())) {
       return stage(
-          file,
-          new Target(genome.getLabel(), genome.getFile().getName(), directoryOf(genome)),
-          workspace);
+          file, new Target(label, genome.getFile().getName(), directoryOf(genome)), workspace);
     }
   }
 

@@ -41,10 +41,10 @@ public record IngestRoutes(Loads loads) {
 
   private void uploadTrack(Exchange exchange) throws IOException {
     TrackTarget target =
-        exchange
-            .parameter("sample")
-            .<TrackTarget>map(TrackTarget.OfSample::new)
-            .orElseGet(() -> new TrackTarget.OfUpload(exchange.required("genome")));
+        exchange.parameter("genome").isEmpty() && exchange.parameter("sample").isPresent()
+            ? new TrackTarget.OfSample(exchange.required("sample"))
+            : new TrackTarget.OfUpload(
+                exchange.required("genome"), exchange.parameter("sample").orElse(null));
     RegionOptions options = RegionOptions.decode(exchange.parameter("options").orElse(""));
     exchange.sendJson(loads.uploadTrack(upload(exchange), fileName(exchange), options, target));
   }

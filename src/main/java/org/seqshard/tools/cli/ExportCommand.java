@@ -40,7 +40,7 @@ final class ExportCommand implements Callable<Integer> {
     }
     String sql =
         """
-        SELECT chrom, chrom_start, chrom_end, name, score, strand FROM regions
+        SELECT chrom, chrom_start, chrom_end, name, score AS raw_score, strand FROM regions
         WHERE sample = %s AND track = %s ORDER BY chrom, chrom_start, chrom_end, name, strand
         """
             .formatted(Query.literal(sample), Query.literal(track));

@@ -17,6 +17,7 @@ public final class DryRun {
 
   /** The first problem of every file that has one. */
   public static List<String> problems(List<SampleInput> samples, Progress progress) {
+    Loader.check(samples);
     int threads = Runtime.getRuntime().availableProcessors();
     return InParallel.map(samples, threads, sample -> problems(sample, progress)).stream()
         .flatMap(List::stream)

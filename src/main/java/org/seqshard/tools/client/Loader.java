@@ -1,5 +1,6 @@
 package org.seqshard.tools.client;
 
+import com.google.common.collect.Maps;
 import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
+import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.TrackInput;
@@ -81,6 +83,7 @@ public final class Loader {
   }
 
   private static Outcome run(Client client, List<Row> samples, boolean replace, Progress progress) {
+    checkLimits(samples);
     var loader = new Loader(client.widened(), progress);
     try {
       return loader.load(samples, replace);
@@ -90,6 +93,25 @@ public final class Loader {
       }
       throw e;
     }
+  }
+
+  /** Refuses a batch that no cluster would take, before any of it is sent. */
+  static void check(List<SampleInput> samples) {
+    checkLimits(rows(samples));
+  }
+
+  private static void checkLimits(List<Row> rows) {
+    var unsent =
+        rows.stream()
+            .map(
+                row ->
+                    new Change.Sample(
+                        row.name(),
+                        null,
+                        row.tags(),
+                        row.attributes(),
+                        Maps.transformValues(row.tracks(), _ -> "")));
+    ChangeRules.check(new Change(unsent.toList(), false, null));
   }
 
   /** The bytes that a load of these samples sends. */
@@ -142,7 +164,9 @@ public final class Loader {
       uploads.add(genome);
     }
     TrackTarget target =
-        genome == null ? new TrackTarget.OfSample(sample.name()) : new TrackTarget.OfUpload(genome);
+        genome == null
+            ? new TrackTarget.OfSample(sample.name())
+            : new TrackTarget.OfUpload(genome, sample.name());
     Map<String, String> tracks = new HashMap<>();
     sample
         .tracks()

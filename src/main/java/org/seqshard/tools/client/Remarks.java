@@ -12,7 +12,7 @@ final class Remarks {
     List<String> remarks = new ArrayList<>();
     if (skipped > 0) {
       remarks.add(
-          "%s: skipped %,d rows on contigs that sample %s lacks."
+          "%s: skipped %,d rows for sample %s, as the track's options ask."
               .formatted(file.name(), skipped, sample));
     }
     if (regions == 0) {

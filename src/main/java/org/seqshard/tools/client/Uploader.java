@@ -96,8 +96,8 @@ public final class Uploader {
   public TrackReceipt track(URI node, String sample, TrackInput track, TrackTarget target) {
     Call call =
         switch (target) {
-          case TrackTarget.OfUpload(String upload) ->
-              Call.post("/v1/uploads/track").with("genome", upload);
+          case TrackTarget.OfUpload(String upload, _) ->
+              Call.post("/v1/uploads/track").with("genome", upload).with("sample", sample);
           case TrackTarget.OfSample(String name) ->
               Call.post("/v1/uploads/track").with("sample", name);
         };

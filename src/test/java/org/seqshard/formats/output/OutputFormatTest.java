@@ -198,6 +198,35 @@ class OutputFormatTest {
   }
 
   @Test
+  void bedIsValidAndDropsNoSelectedColumn() throws IOException {
+    var headings =
+        List.of(
+            new Heading("sample", ColumnType.TEXT),
+            new Heading("locus", ColumnType.LOCUS),
+            new Heading("chrom_start", ColumnType.INTEGER),
+            new Heading("name", ColumnType.TEXT),
+            new Heading("score", ColumnType.REAL));
+    Column locus = boxed(new Locus("s", "c", 9, 11, Strand.NONE));
+    var flanked = new RowBatch(1, List.of(coded("S"), locus, boxed(2L), coded("n"), boxed(2500.5)));
+    var negative = new RowBatch(1, List.of(coded("S"), locus, boxed(-2L), coded("n"), boxed(1.0)));
+
+    assertEquals("c\t2\t11\tS|n\t1000\t.\n", text(OutputFormat.BED, headings, flanked));
+    assertThrows(SeqshardException.class, () -> text(OutputFormat.BED, headings, negative));
+  }
+
+  @Test
+  void csvOfOneColumnHasNoBlankLineAndLeavesNumbersAlone() throws IOException {
+    var column = new Column.Boxed(new Object[] {null, Double.NEGATIVE_INFINITY});
+
+    assertEquals(
+        "x\n\"\"\n-Infinity\n",
+        text(
+            OutputFormat.CSV,
+            List.of(new Heading("x", ColumnType.REAL)),
+            new RowBatch(2, List.of(column))));
+  }
+
+  @Test
   void bedHasSixColumnsWhateverWasSelected() throws IOException {
     var hit =
         List.of(

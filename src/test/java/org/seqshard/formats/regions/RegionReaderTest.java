@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class RegionReaderTest {
       ContigLengths.of("S1", Map.of("chr1", 5000L, "track", 10L, "big", 1L << 33));
   private static final String GFF3 = "##gff-version 3\n";
   private static final String VCF = "##fileformat=VCFv4.5\n#CHROM|POS|ID|REF|ALT\n";
+  private static final String CALLS = "#CHROM|POS|ID|REF|ALT|QUAL|FILTER|INFO|FORMAT|N|T\n";
   private static final String CIRCULAR = "track|.|region|1|10|.|.|.|Is_circular=true\n";
 
   private static TrackInput track(String name, String text, String options) {
@@ -55,7 +57,7 @@ class RegionReaderTest {
         "browser position chr1:1-2\ntrack name=x\nchr1  10 20   p 1500.5 -",
         "chrom|chromStart|chromEnd|name|score|strand\nchr1||10|||20|p|1.5005e3|-\n",
         "\"chr1\"|10|20|\"p\"|1500.5|\"-\"",
-        "seqnames start end\nchr1|10 20|p|1500.5|-\n"
+        "chr start end\nchr1|10 20|p|1500.5|-\n"
       })
   void untidyBedReadsAsItsCleanForm(String text) throws IOException {
     assertEquals(new Region("chr1", 10, 20, Strand.MINUS, "p", 1500.5, null, Map.of()), only(text));
@@ -130,7 +132,9 @@ class RegionReaderTest {
         "100|.|A|A[chr1:9[|.|.|END=150 99-100 BND",
         "100|.|AC|*|.|.|. 99-101 OVERLAP",
         "100|.|A|<*>|.|.|END=150 99-150 REF_BLOCK",
-        "100|.|A|<*>|.|.|.|GT:LEN|0/0:5|0/0:14|0/0 99-113 REF_BLOCK",
+        "100|.|N|<INV>|.|.|SVLEN=0;END=300 99-300 INV",
+        "100|.|N|<TRA>|.|.|CHR2=big;END=250 99-100 TRA",
+        "100|.|N|<DEL>|.|.|CHR2=big;END=50 99-100 DEL",
         "100|.|A|T,<*>|.|.|. 99-100 SNV",
         "0|.|N|.[chr1:9[|.|.|. 0-0 BND",
         "5000|.|N|T|.|.|. 4999-5000 SNV",
@@ -152,6 +156,118 @@ class RegionReaderTest {
         only(VCF + "chr1|1|rs1|A|T|30|PASS|AF=0.1;DB"));
   }
 
+  @Test
+  void firstRowsDecideWhatPartsTheColumns() throws IOException {
+    Region unnamed = read("chr1|1|2|p|7\nchr1|3|4||9", "").getLast();
+
+    assertEquals(new Region("chr1", 3, 4, Strand.NONE, null, 9.0, null, Map.of()), unnamed);
+    assertEquals("n", read("chr1|1|2|n 5 +\nchr1 3 4 m 5 -", "").getFirst().name());
+    assertEquals(5.0, read("chr1|1|2|longer|5|+\nchr1|3|4|m||5|-", "").getLast().score());
+    assertEquals(2, read("chr1|1|2|p|7\n\ufeffchr1|3|4|q|", "").size());
+  }
+
+  @Test
+  void columnsAreNamedOnlyForWhatTheyHold() throws IOException {
+    String peaks = "chr1|1|9|.|0|.|5.5|3.1|2.2|4|3.3|2.9\nchr1|1|9|.|0|.|5.5|3.1|2.2|4";
+    var graph = new Region("chr1", 1, 2, Strand.NONE, null, -0.5, null, Map.of());
+
+    assertEquals("5.5", read(peaks, "").getFirst().attributes().get("column7"));
+    assertEquals(graph, only("track type=bedGraph\nchr1|1|2|-0.5"));
+    assertEquals(List.of(graph), Inputs.regions(track("a.bdg", "chr1|1|2|-0.5", ""), CONTIGS));
+    assertEquals(
+        Map.of("column6", "-1"), read("chr1|1|2|a|0|-1", "format=bed5").getFirst().attributes());
+  }
+
+  @Test
+  void geneIsNamedWhicheverToolWroteIt() throws IOException {
+    String rows =
+        """
+        chr1|AUGUSTUS|gene|1|9|.|+|.|g1
+        chr1|AUGUSTUS|CDS|1|9|.|+|0|transcript_id "g1.t1"; gene_id "g1";
+        chr1|RefSeq|gene|1|9|.|+|.|gene_id "b1"; transcript_id ""; gene "thrL";
+        chr1|.|gene|1|9|.|+|.|gene_id "g2"; gene_name "";
+        chr1|.|gene|1|9|.|+|.|Name=45%AC
+        """;
+
+    assertEquals(
+        List.of("g1", "g1", "thrL", "g2", "45%AC"),
+        read(rows, "").stream().map(Region::name).toList());
+  }
+
+  @Test
+  void vcfValuesKeepWhatTheirVersionMeans() throws IOException {
+    String record = "chr1|1|.|A|T|.|.|a=4%3B5%AC;REF=10";
+
+    assertEquals(
+        Map.of("REF", "A", "ALT", "T", "a", "4;5%AC", "INFO/REF", "10"),
+        only(VCF + record).attributes());
+    assertEquals("4%3B5%AC", only("##fileformat=VCFv4.2\n" + record).attributes().get("a"));
+  }
+
+  @Test
+  void sampleGetsOnlyItsOwnCalls() throws IOException {
+    String records =
+        """
+        chr1|1|.|A|T|.|.|.|GT|0/0|0/1
+        chr1|2|.|A|T,<DEL>|.|.|END=9|GT:DP|1/1:3|./2
+        chr1|3|.|A|T|.|.|.|GT|./.|0
+        """;
+
+    assertEquals(List.of("0-1", "1-9"), places(CALLS + records, "column=T"));
+    assertEquals(List.of("1-2"), places(CALLS.replace("|N|", "|S1|") + records, ""));
+    assertEquals(List.of("0-1", "1-9", "2-3"), places(CALLS + records, "column=none"));
+    assertEquals(List.of(), places(CALLS.replace("|N|T", "|x") + "chr1|1|.|A|T|.|.|.|GT|0/0", ""));
+    assertRefused(() -> places(CALLS + "chr1|1|.|A|T|.|.|.|DP|1|2", "column=T"), "no GT");
+    assertRefused(() -> places(CALLS + "chr1|1|.|A|T|.|.|.|GT|0/1", "column=N"), "has 1 genotype");
+    assertRefused(() -> places("chr1|1|2", "column=T"), "is for VCF");
+  }
+
+  @Test
+  void promotersAreOfEveryKindOfGeneAndOfNothingElse() throws IOException {
+    String genes = "chr1|.|gene|101|200|.|+|.|ID=a\nchr1|.|ncRNA_gene|301|400|.|+|.|ID=b\n";
+    String pieces = "chr1|.|CDS|101|200|.|+|0|Parent=t\nchr1|.|CDS|301|400|.|+|0|Parent=t\n";
+    String unstranded = "chr1|.|gene|1|9|.|?|.|ID=c\n";
+
+    assertEquals(List.of("90-105", "290-305"), places(genes, "promoters=10:5"));
+    assertRefused(() -> places(pieces, "promoters"), "whole genes or transcripts");
+    assertRefused(() -> places(pieces, "promoters=1:1&type=CDS"), "x:2: \"t\" has several rows");
+    assertEquals(
+        new RegionSummary(RegionFormat.GFF3, 3, 2, 1),
+        track("x", genes + unstranded, "promoters&unstranded=skip").read(CONTIGS, _ -> {}));
+  }
+
+  @Test
+  void promoterEndsWhereItsContigDoes() throws IOException {
+    String first = "track|.|gene|1|3|.|+|.|.\n";
+    String part = "##sequence-region chr1 101 200\nchr1|.|gene|101|200|.|-|.|.";
+
+    assertEquals(List.of("6-10"), places(GFF3 + first + CIRCULAR, "promoters=4:0"));
+    assertEquals(List.of("6-10", "0-2"), places(GFF3 + CIRCULAR + first, "promoters=4:2"));
+    assertEquals(List.of("190-300"), places(GFF3 + part, "promoters=100:10"));
+  }
+
+  @Test
+  void overhangIsClippedOnRequest() throws IOException {
+    assertEquals(List.of("5-10"), places("track|5|21", "overhang=clip"));
+    assertRefused(() -> places("track|5|21", ""), "overhang=clip");
+    assertRefused(() -> places("track|11|21", "overhang=clip"), "past the contig's end");
+  }
+
+  @Test
+  void optionsThatContradictEachOtherAreRefused() {
+    assertRefused(() -> RegionOptions.decode("type=a&type=b"), "contradict");
+    assertRefused(() -> RegionOptions.decode("alias=1=a&alias=1=b"), "contradict");
+  }
+
+  @Test
+  void paddingAfterGzipIsNamed() throws IOException {
+    byte[] whole = Inputs.gzip("chr1 1 2\n");
+    var padded = Inputs.file("x", Arrays.copyOf(whole, whole.length + 512));
+
+    assertRefused(
+        () -> new TrackInput(padded, RegionOptions.DEFAULT).read(CONTIGS, _ -> {}), "padding");
+  }
+
   static Stream<Arguments> badFiles() {
     return Stream.of(
         arguments("#\n1|0|5", "x:2: contig \"1\" is not in sample S1. Did you mean \"chr1\"?"),
@@ -164,6 +280,23 @@ class RegionReaderTest {
         arguments("chr1|1|18446744073709551617", "limit of 15 digits"),
         arguments("chr1|1|2\nchrom|start|end", "x:2:"),
         arguments("chr1|1|2|p|12,5", "score \"12,5\" is ambiguous"),
+        arguments("chr1|1|2|a|0|+chr1|3|4|b|0|-\nchr1|5|6|c|0|+", "x:1: strand \"+chr1\""),
+        arguments(
+            "chr1|1|2|a|0|+\n#\nchr1|5|6|c", "x:3: the row has 4 columns, but the first has 6"),
+        arguments("chr1|1|2|a|0|.|1|1|1|1\nchr1|5|6|c|0|.|1", "x:2: the row has 7 columns"),
+        arguments("chr1|1|2\n".repeat(300) + "chr1|1|2chr1|1|2", "x:301:"),
+        arguments("chr1|1|2|a|0|1\nchr1|1|2|a|0|-1", "x:1: strand \"1\""),
+        arguments("chr1|1|2|0.5", "format=bed or format=bedGraph"),
+        arguments("chr|start|end|length|abs_summit\nchr1|1|9|5|3", "x:2: the header shows a table"),
+        arguments("#chr|start|end|width\nchr1|1|9|9", "counts from 1"),
+        arguments("seqnames start end\nchr1 1 9", "counts from 1"),
+        arguments("chr|start|end|strand\nchr1|1|9|+", "\"strand\" in column 4"),
+        arguments("@HD|VN:1.6\nchr1|1|9|+|t", "Picard interval list"),
+        arguments(GFF3 + "chr1|.|gene|1|5|.|+|.|ID=a|x", "by tabs, but this one has 10"),
+        arguments(GFF3 + "##FASTA\n>a\nAC\n" + GFF3 + CIRCULAR, "x:6: a feature follows"),
+        arguments("##contig=<ID=chr1,length=9>\n" + VCF, "x:1: the header gives \"chr1\" length 9"),
+        arguments(CALLS + "chr1|1|.|A|T|.|.|.|GT|0/0|0/1", "x:1: none of the file's 2 genotype"),
+        arguments(VCF + "chr1|1|.|A|T|.|.|.|GT|0/0|0/1", "no #CHROM line names"),
         arguments("chr1|1", "needs a contig, a start and an end"),
         arguments(">chr1\nACGT", "looks like FASTA"),
         arguments(GFF3 + "chr1 . gene 1 5 . + . ID=a", "x:2: a GFF3 row has 9 columns"),
@@ -219,7 +352,7 @@ class RegionReaderTest {
   void vcfMayHaveAnyNumberOfSamples() throws IOException {
     String record = "##fileformat=VCFv4.5\nchr1|1|.|A|<*>|.|.|.|GT:LEN" + "|0:2".repeat(50_000);
 
-    assertEquals(List.of("0-7"), places(record + "|0:7|0", ""));
+    assertEquals(List.of("0-7"), places(record + "|0:7|0", "column=none"));
   }
 
   @Test
@@ -265,9 +398,10 @@ class RegionReaderTest {
         new RegionOptions(
             RegionFormat.GTF,
             Map.of("a=&b", "c d#"),
-            true,
+            Set.of(RegionOptions.Allowance.values()),
             "5'+x",
-            new RegionOptions.Promoters(3, 4));
+            new RegionOptions.Promoters(3, 4),
+            "a&b");
 
     assertEquals(options, RegionOptions.decode(options.encode()));
     assertEquals("", RegionOptions.DEFAULT.encode());

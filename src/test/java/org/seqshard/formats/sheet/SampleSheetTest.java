@@ -96,6 +96,8 @@ class SampleSheetTest {
       value = {
         "''@sheet:1: the header has no \"sample\" or \"fasta\" column",
         "sample|fasta@no samples",
+        "'sample|fasta\na|a.fa\n#b|a.fa'@sheet:3: the row starts with #",
+        "'sample|fasta|site\na|a.fa|\"\nb|a.fa|\"'@sheet:2: a quote opens a cell",
         "'>chr1\nACGT'@looks like FASTA",
         "'sample,fasta\na,a.fa\n\"b,a.fa\n'@sheet:3: a quoted cell is not closed",
         "'sample,fasta\n\"a\nb\",a.fa'@control character",
@@ -115,7 +117,13 @@ class SampleSheetTest {
             .getFirst();
 
     assertEquals(
-        new RegionOptions(null, Map.of("1", "chr1"), true, "gene", null),
+        new RegionOptions(
+            null,
+            Map.of("1", "chr1"),
+            Set.of(RegionOptions.Allowance.SKIP_ABSENT),
+            "gene",
+            null,
+            null),
         sample.tracks().get("p").options());
   }
 
@@ -153,6 +161,67 @@ class SampleSheetTest {
   private static List<String> names(SampleInput sample, String track) throws IOException {
     var contigs = ContigLengths.of(sample.name(), sample.readFasta(FastaSink.NOWHERE));
     return Inputs.regions(sample.tracks().get(track), contigs).stream().map(Region::name).toList();
+  }
+
+  @Test
+  void commentsAndCommasDoNotMislead() throws IOException {
+    assertEquals(
+        Map.of("weight, kg", "1,5"),
+        read("sample;fasta;weight, kg\na;a.fa;1,5").getFirst().attributes());
+    assertEquals("#1", read("sample|fasta\n# controls\n\"#1\"|a.fa").getFirst().name());
+  }
+
+  @Test
+  void aliasesThatContradictEachOtherAreRefused() throws IOException {
+    write("names.tsv", "1|chr1\n1|chr2\n");
+
+    assertRefused(
+        () -> read("sample|fasta|track:p\na|a.fa|a.bed?aliases=names.tsv"),
+        "names.tsv:2: \"1\" has another alias on line 1");
+  }
+
+  @Test
+  void partOfASharedFileMayLackTheTypeAndHasItsOwnCalls() throws IOException {
+    write("v.fa", ">v\nACGT\n>w\nACGT\n");
+    write("v.gff", "v|.|gene|1|2|.|+|.|ID=g\nw|.|region|1|4|.|+|.|ID=r\n");
+    write(
+        "v.vcf",
+        """
+        #CHROM|POS|ID|REF|ALT|QUAL|FILTER|INFO|FORMAT|w|v
+        v|1|own|A|T|.|.|.|GT|0|1
+        v|2|other|C|T|.|.|.|GT|1|0
+        """);
+
+    var samples = read("sample|fasta|track:g?type=gene|track:v\n*|v.fa?split=contig|v.gff|v.vcf");
+
+    assertEquals(List.of("g"), names(samples.getFirst(), "g"));
+    assertEquals(List.of(), names(samples.getLast(), "g"));
+    assertEquals(List.of("own"), names(samples.getFirst(), "v"));
+  }
+
+  @Test
+  void nameWithASpaceIsExplained() throws IOException {
+    write("v.fa", ">Hong Kong/A\nAC\n>Hong Kong/B\nAC\n");
+
+    assertRefused(() -> read("sample|fasta\n*|v.fa?split=contig"), "stops at the first space");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "name,sgRNA\n#1,ACGTAC",
+        "id,sequence,gene\n#1,ACGTAC,A",
+        "sgRNA|Gene|Seq\n# old|ACGTAA\n#1|A|ACGTAC",
+        "#name,gRNA\n#1,ACGTAC"
+      })
+  void motifListsHeaderIsNoMotifAndItsNamesAreKept(String text) throws IOException {
+    assertEquals(List.of(new MotifFile.Entry("#1", "ACGTAC")), MotifFile.read(write("m", text)));
+  }
+
+  @Test
+  void ambiguousMotifListIsRefused() {
+    assertRefused(() -> MotifFile.read(write("m", "a,ACGT\n#b,ACGT")), "m:2: \"#b\" may be a name");
+    assertRefused(() -> MotifFile.read(write("m", "x,mRNA\na,ACGTACGTAC")), "m:1: \"mRNA\" may be");
   }
 
   @Test

@@ -231,6 +231,21 @@ class LoaderTest {
   }
 
   @Test
+  void batchOverALimitIsRefusedUnsentAndByADryRun() {
+    var fasta = InputFile.ofText("f", ">c\nACGT\n");
+    var samples =
+        List.of(new SampleInput("s", List.of(), Map.of("a", "x".repeat(20_000)), fasta, Map.of()));
+
+    var dry =
+        assertThrows(SeqshardException.class, () -> DryRun.problems(samples, Progress.SILENT));
+    var real = assertThrows(SeqshardException.class, () -> load(Duration.ofMinutes(5), samples));
+
+    assertEquals(
+        List.of(ErrorCode.TOO_LARGE, ErrorCode.TOO_LARGE), List.of(dry.code(), real.code()));
+    assertEquals(List.of(), uploads);
+  }
+
+  @Test
   void dryRunReportsEveryBadFile() {
     var samples =
         Stream.of(">c\nAC?\n", ">c\nACGT\n", "ACGT\n")

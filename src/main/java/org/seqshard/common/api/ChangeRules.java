@@ -1,4 +1,4 @@
-package org.seqshard.ingest.commit;
+package org.seqshard.common.api;
 
 import java.util.HashSet;
 import java.util.List;
@@ -8,7 +8,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.common.api.Change;
 
 /** What a change must be like whatever is stored. The limits keep the catalog small. */
 public final class ChangeRules {
