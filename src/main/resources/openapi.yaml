@@ -376,7 +376,7 @@ components:
 
   parameters:
     File: { name: file, in: query, schema: { type: string }, description: The file's name for errors and for telling its format }
-    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before this request. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing." }
+    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before this request. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing. Without it, the call is dropped if its client has hung up, and adding a revoked user again is refused with CONFLICT." }
     Name: { name: name, in: query, required: true, schema: { type: string } }
 
   requestBodies:

@@ -3,6 +3,7 @@ package org.seqshard.upkeep;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import java.io.ByteArrayOutputStream;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.OwnerOnly;
@@ -23,6 +26,7 @@ import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.SampleRecord;
 
 /**
  * A backup on disk. {@code files} has the ranges' files and a length-delimited BackupManifest, each
@@ -32,8 +36,9 @@ import org.seqshard.wire.FileRef;
 public record BackupFolder(Path folder) {
   private static final String MARK = "A seqshard backup. It is whole if backup.json is here.\n";
 
-  /** The content of backup.json. */
-  public record Label(long version, int samples, long bytes, String manifest) {}
+  /** The content of backup.json. That of release 0.1.0 names no cluster. */
+  public record Label(
+      long version, int samples, long bytes, String manifest, @Nullable String cluster) {}
 
   public boolean holdsBackup() {
     return Files.exists(labelPath());
@@ -51,10 +56,16 @@ public record BackupFolder(Path folder) {
     return sound;
   }
 
-  /** Reads a {@link BackupStream} that leaves out the files that were sound. */
+  /**
+   * Reads a {@link BackupStream} that leaves out the files that were sound. It replaces only a
+   * backup of the same cluster, and none of a later version.
+   */
   public Label receive(InputStream in, Set<String> sound) throws IOException {
     FileStore store = store();
     BackupManifest manifest = BackupStream.readManifest(in);
+    if (holdsBackup()) {
+      requireSuccessor(manifest);
+    }
     Set<String> kept = new HashSet<>();
     long bytes = 0;
     for (FileRef file : files(manifest)) {
@@ -64,11 +75,75 @@ public record BackupFolder(Path folder) {
       }
     }
     var label =
-        new Label(manifest.getVersion(), manifest.getSamplesCount(), bytes, put(manifest, store));
+        new Label(
+            manifest.getVersion(),
+            manifest.getSamplesCount(),
+            bytes,
+            put(manifest, store),
+            cluster(manifest));
     kept.add(label.manifest);
     OwnerOnly.write(labelPath(), new String(Json.write(label), UTF_8) + "\n");
     store.names().stream().filter(name -> !kept.contains(name)).forEach(store::delete);
     return label;
+  }
+
+  private void requireSuccessor(BackupManifest next) throws IOException {
+    Label label = label();
+    boolean sameCluster =
+        label.cluster == null
+            ? descends(next, manifest(label))
+            : label.cluster.equals(cluster(next));
+    if (!sameCluster) {
+      throw refusal("a backup of another cluster");
+    }
+    if (next.getVersion() < label.version) {
+      throw refusal(
+          "version %d, which is later than %d".formatted(label.version, next.getVersion()));
+    }
+  }
+
+  /**
+   * A cluster gives an id to one genome for good, so the samples that both have tell them apart.
+   */
+  private static boolean descends(BackupManifest later, BackupManifest earlier) {
+    var byId = Maps.uniqueIndex(earlier.getSamplesList(), SampleRecord::getId);
+    boolean shared = false;
+    for (SampleRecord sample : later.getSamplesList()) {
+      SampleRecord before = byId.get(sample.getId());
+      if (before != null) {
+        if (!before.getName().equals(sample.getName())
+            || !before.getDigest().equals(sample.getDigest())
+            || before.getAddedVersion() != sample.getAddedVersion()) {
+          return false;
+        }
+        shared = true;
+      }
+    }
+    return shared && later.getNextSampleId() >= earlier.getNextSampleId();
+  }
+
+  private SeqshardException refusal(String held) {
+    return new SeqshardException(
+        ErrorCode.CONFLICT,
+        folder + " holds " + held + ". Nothing was changed. Give a new folder.");
+  }
+
+  private static String cluster(BackupManifest manifest) {
+    return HexFormat.of().toHexDigits(manifest.getCluster());
+  }
+
+  private Label label() throws IOException {
+    return Json.readRequest(Files.readAllBytes(labelPath()), Label.class);
+  }
+
+  private BackupManifest manifest(Label label) throws IOException {
+    Path head = FileStore.path(filesPath(), label.manifest);
+    if (!earnsName(head)) {
+      throw damaged(label.manifest);
+    }
+    try (InputStream in = Files.newInputStream(head)) {
+      return BackupStream.readManifest(in);
+    }
   }
 
   /** The backup as a {@link BackupStream}. The folder is only read. */
@@ -77,20 +152,15 @@ public record BackupFolder(Path folder) {
       throw new SeqshardException(
           ErrorCode.BAD_INPUT, folder + " holds no finished backup: it has no backup.json.");
     }
-    Label label = Json.readRequest(Files.readAllBytes(labelPath()), Label.class);
+    Label label = label();
     Path head = FileStore.path(filesPath(), label.manifest);
-    if (!earnsName(head)) {
-      throw damaged(label.manifest);
-    }
     List<ByteSource> parts = new ArrayList<>(List.of(MoreFiles.asByteSource(head)));
-    try (InputStream in = Files.newInputStream(head)) {
-      for (FileRef file : files(BackupStream.readManifest(in))) {
-        Path path = FileStore.path(filesPath(), file.getName());
-        if (Files.size(path) != file.getBytes()) {
-          throw damaged(file.getName());
-        }
-        parts.add(MoreFiles.asByteSource(path));
+    for (FileRef file : files(manifest(label))) {
+      Path path = FileStore.path(filesPath(), file.getName());
+      if (Files.size(path) != file.getBytes()) {
+        throw damaged(file.getName());
       }
+      parts.add(MoreFiles.asByteSource(path));
     }
     return ByteSource.concat(parts);
   }
@@ -110,7 +180,7 @@ public record BackupFolder(Path folder) {
 
   private SeqshardException damaged(String name) {
     return new SeqshardException(
-        ErrorCode.BAD_INPUT, filesPath().resolve(name) + " is damaged. Nothing was restored.");
+        ErrorCode.BAD_INPUT, filesPath().resolve(name) + " is damaged. Nothing was changed.");
   }
 
   private static List<FileRef> files(BackupManifest manifest) {

@@ -65,6 +65,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       throw new SeqshardException(ErrorCode.CONFLICT, "Version 0 has no data to back up.");
     }
     return BackupManifest.newBuilder()
+        .setCluster(state.head().getCluster())
         .setVersion(version)
         .setSettings(state.settings())
         .addAllRanges(

@@ -47,6 +47,7 @@ import org.seqshard.ingest.build.Grid;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.Command;
 
 class ChangesTest {
   private static final Cohort COHORT = new Cohort(new CohortSpec(1, 20_000, 2, true, false));
@@ -91,6 +92,23 @@ class ChangesTest {
     assertRefused(ErrorCode.CONFLICT, "?since=3", () -> raw.commit(removal, Optional.empty()));
 
     cluster.assertHoldsExactly(List.of(first, second));
+  }
+
+  @Test
+  void loadThatIsReadLateDoesNotBringBackASampleWhoseNameIsForgotten() {
+    cluster.load(List.of(first));
+    Change late = cluster.upload(List.of(second));
+    cluster.load(List.of(second));
+    cluster.commit(new Change(null, false, List.of(second.name())));
+    var node = cluster.live().getFirst();
+    cluster.catalog.submit(Command.newBuilder().setKeepVersions(1)).orThrow();
+
+    assertRefused(ErrorCode.UNAVAILABLE, "came first", () -> cluster.commit(late, 1));
+    assertRefused(ErrorCode.CONFLICT, "?since=3", () -> node.loads.commit(late, Optional.empty()));
+    cluster.assertHoldsExactly(List.of(first));
+
+    Change fresh = cluster.upload(List.of(COHORT.sample(2)));
+    assertEquals(new Outcome(4, true), node.loads.commit(fresh, Optional.empty()));
   }
 
   @Test

@@ -1,10 +1,13 @@
 package org.seqshard.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -194,6 +197,33 @@ class ApiTest {
       assertEquals(LateChanges.REFUSAL, refusal.getMessage(), late.target());
     }
     client.send(Call.post("/v1/users").with("name", "other").with("since_index", seen)).close();
+  }
+
+  @Test
+  void revokedUserComesBackOnlyForAClientThatSawTheRevocation() {
+    Client client = cluster.client();
+    Call grant = Call.post("/v1/users").with("name", "fay");
+    client.send(grant).close();
+    client.send(Call.delete("/v1/users").with("name", "fay")).close();
+
+    assertEquals(ErrorCode.CONFLICT, refusal(client, grant).code());
+    client.administer(grant, Granted.class);
+    client.send(grant.with("replace", true)).close();
+  }
+
+  @Test
+  void adminsCallWhoseClientHasHungUpIsNotMade() throws IOException {
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), cluster.url(0).getPort())) {
+      String call =
+          "DELETE /v1/pins?name=paper HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(cluster.token());
+      socket.getOutputStream().write(call.getBytes(UTF_8));
+      socket.shutdownOutput();
+      var _ = socket.getInputStream().readAllBytes();
+    }
+
+    assertTrue(
+        cluster.client().versions().versions().stream().anyMatch(v -> v.pins().contains("paper")));
   }
 
   @Test

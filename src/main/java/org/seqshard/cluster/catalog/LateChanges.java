@@ -27,6 +27,13 @@ public final class LateChanges {
   }
 
   static void admit(Draft draft, Command command) {
+    String user = command.getPutUser().getName();
+    Draft.require(
+        !command.getBlind() || !draft.head.getRemovedUsersList().contains(user),
+        "%s was revoked, so this request must say which state you saw. Send it again with"
+            + " ?since_index=%d. Nothing was changed.",
+        user,
+        draft.head.getIndex() - 1);
     subject(command)
         .ifPresent(
             subject -> {

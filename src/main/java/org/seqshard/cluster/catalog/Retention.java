@@ -2,7 +2,9 @@ package org.seqshard.cluster.catalog;
 
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.seqshard.cluster.catalog.CatalogState.Samples;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -68,7 +70,14 @@ final class Retention {
             .toList();
     draft.head.clearVersions().addAllVersions(kept);
     var numbers = new TreeSet<>(kept.stream().map(VersionRecord::getVersion).toList());
-    draft.samples = Samples.of(records.stream().filter(r -> isShown(r, numbers)).toList());
+    List<SampleRecord> shown = records.stream().filter(r -> isShown(r, numbers)).toList();
+    Set<String> names = shown.stream().map(SampleRecord::getName).collect(Collectors.toSet());
+    draft.head.setForgottenVersion(
+        records.stream()
+            .filter(record -> !names.contains(record.getName()))
+            .mapToLong(SampleRecord::getUntilVersion)
+            .reduce(draft.head.getForgottenVersion(), Math::max));
+    draft.samples = Samples.of(shown);
     draft.startEpoch();
   }
 

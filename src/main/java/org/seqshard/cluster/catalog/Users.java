@@ -11,12 +11,15 @@ final class Users {
   static void put(Draft draft, UserRecord user, long millis) {
     Names.requireValid("user", user.getName());
     draft.head.putUsers(user.getName(), user.toBuilder().setCreatedMillis(millis).build());
+    var others =
+        draft.head.getRemovedUsersList().stream().filter(n -> !n.equals(user.getName())).toList();
+    draft.head.clearRemovedUsers().addAllRemovedUsers(others);
     finish(draft);
   }
 
   static void remove(Draft draft, String name) {
     Names.known("user", name, draft.head.getUsersMap());
-    draft.head.removeUsers(name);
+    draft.head.removeUsers(name).addRemovedUsers(name);
     finish(draft);
   }
 

@@ -34,6 +34,9 @@ public final class Coordinator {
   private final boolean fenced;
   private final Set<SampleRecord> firstSeen;
 
+  /** A version that had been made when the change was sent. */
+  private final long sentAfter;
+
   public Coordinator(
       Change change,
       Optional<Long> since,
@@ -46,6 +49,7 @@ public final class Coordinator {
     this.turns = turns;
     this.holders = holders;
     this.fenced = since.isPresent();
+    this.sentAfter = since.orElseGet(() -> newestAtUpload(change));
     this.tries = new Tries(catalog);
     try (StateHold pin = catalog.pin()) {
       this.firstSeen =
@@ -56,6 +60,14 @@ public final class Coordinator {
                           <= since.orElse(0L))
               .collect(Collectors.toSet());
     }
+  }
+
+  private static long newestAtUpload(Change change) {
+    return change.uploads().stream()
+        .map(Receipts::parse)
+        .mapToLong(Upload::getVersion)
+        .max()
+        .orElse(0);
   }
 
   public Outcome run() {
@@ -148,19 +160,26 @@ public final class Coordinator {
    */
   private Revision revise(CatalogState state, int generation) {
     var revision = new Revision(change, state, generation);
-    if (revision.earlierOutcome().isEmpty()
-        && !firstSeen.containsAll(recordsOfNamedSamples(state))) {
+    if (revision.earlierOutcome().isEmpty() && mayBeLate(state)) {
       throw fenced
           ? new Tries.Final(
               ErrorCode.UNAVAILABLE,
               "Another change to the same samples came first. Send this again.")
           : new Tries.Final(
               ErrorCode.CONFLICT,
-              "This change names a sample that exists or has existed, so it must say which version you saw."
+              "This change names a sample that exists or may have existed, so it must say which version you saw."
                   + " Send it again with ?since=%d. Nothing was changed."
                       .formatted(state.version()));
     }
     return revision;
+  }
+
+  /** A name that the catalog does not know may be one that it has forgotten since. */
+  private boolean mayBeLate(CatalogState state) {
+    List<SampleRecord> records = recordsOfNamedSamples(state);
+    long known = records.stream().map(SampleRecord::getName).distinct().count();
+    return !firstSeen.containsAll(records)
+        || (known < change.names().size() && state.head().getForgottenVersion() > sentAfter);
   }
 
   private List<SampleRecord> recordsOfNamedSamples(CatalogState state) {

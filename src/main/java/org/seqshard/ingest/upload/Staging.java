@@ -80,6 +80,7 @@ public final class Staging implements AutoCloseable {
                   .setDigest(staged.digest())
                   .setContigs(staged.contigs())
                   .setBases(staged.bases())
+                  .setVersion(catalog.current().version())
                   .setLabel(Ascii.truncate(fileName, LABEL_CHARS, "..."));
           return new GenomeReceipt(
               Receipts.of(uploads.add(upload, workspace)), staged.contigs(), staged.bases());

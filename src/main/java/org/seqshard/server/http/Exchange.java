@@ -1,6 +1,7 @@
 package org.seqshard.server.http;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
 import io.helidon.webserver.http.ServerRequest;
@@ -28,6 +29,7 @@ public final class Exchange {
   private static final int LARGEST_BODY_BYTES = 16 << 20;
 
   private static final Duration WATCHED_AFTER = Duration.ofMillis(200);
+  private static final Duration HANG_UP_NOTICED = Duration.ofMillis(20);
   static final Duration LONGEST_STALL = Duration.ofMinutes(2);
 
   private final ServerRequest request;
@@ -208,6 +210,13 @@ public final class Exchange {
     if (out != null && cancellation.isCancelled()) {
       out.breakBlockedWrite();
     }
+  }
+
+  /** Throws if the client has hung up, as it has after giving up on a request that is read late. */
+  public void requireClientWaits() {
+    watchForHangUp();
+    Uninterruptibles.sleepUninterruptibly(HANG_UP_NOTICED);
+    cancellation.check();
   }
 
   private synchronized void watchForHangUp() {

@@ -9,12 +9,17 @@ import org.seqshard.wire.Command;
 final class AdminChanges {
   private AdminChanges() {}
 
+  /** A client that does not say what it saw must at least still be waiting. */
   static Optional<Long> sinceIndex(Exchange exchange) {
-    return exchange.number("since_index", 0, Long.MAX_VALUE);
+    Optional<Long> index = exchange.number("since_index", 0, Long.MAX_VALUE);
+    if (index.isEmpty()) {
+      exchange.requireClientWaits();
+    }
+    return index;
   }
 
   static void submit(Catalog catalog, Exchange exchange, Command.Builder command) {
-    sinceIndex(exchange).ifPresent(command::setSinceIndex);
+    sinceIndex(exchange).ifPresentOrElse(command::setSinceIndex, () -> command.setBlind(true));
     catalog.submit(command).orThrow();
   }
 }

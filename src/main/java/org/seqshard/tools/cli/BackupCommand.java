@@ -30,7 +30,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--update",
-      description = "Replace the backup in the folder, copying only the files that it lacks.")
+      description = "Bring this cluster's backup up to date, copying only the files that it lacks.")
   private boolean update;
 
   @Mixin private final Connection connection = new Connection();

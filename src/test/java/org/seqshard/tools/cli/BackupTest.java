@@ -2,18 +2,21 @@ package org.seqshard.tools.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.server.TestCluster;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.upkeep.BackupFolder;
 
 class BackupTest {
   private static final String HITS =
@@ -51,6 +54,35 @@ class BackupTest {
       assertEquals(old.query(HITS), fresh.query(HITS));
       assertEquals(ExitCode.BAD_REQUEST, run(fresh, "restore", backup));
       assertEquals(ExitCode.OK, run(fresh, "check"));
+    }
+  }
+
+  @Test
+  void updateSparesABackupOfAnotherClusterOrOfALaterVersion() throws IOException {
+    Path backup = folder.resolve("backup");
+    Path label = backup.resolve("backup.json");
+    try (var own = new TestCluster(folder.resolve("own"), 1);
+        var other = new TestCluster(folder.resolve("other"), 1)) {
+      for (int i = 0; i < 2; i++) {
+        own.load(cohort.samples(i, i + 1));
+        other.load(cohort.samples(i + 2, i + 3));
+      }
+      assertEquals(ExitCode.OK, run(own, "backup", backup.toString()));
+      String labelled = Files.readString(label);
+      Set<String> files = new BackupFolder(backup).soundFiles();
+
+      for (String text : List.of(labelled, labelled.replaceAll(",\"cluster\":\"\\w+\"", ""))) {
+        Files.writeString(label, text);
+        assertEquals(ExitCode.BAD_REQUEST, run(other, "backup", backup.toString(), "--update"));
+        assertEquals(
+            ExitCode.BAD_REQUEST, run(own, "backup", backup.toString(), "--update", "--at=1"));
+        assertEquals(text, Files.readString(label));
+        assertEquals(files, new BackupFolder(backup).soundFiles());
+      }
+
+      assertFalse(Files.readString(label).contains("cluster"), "as release 0.1.0 wrote it");
+      assertEquals(ExitCode.OK, run(own, "backup", backup.toString(), "--update"));
+      assertTrue(Files.readString(label).contains("cluster"));
     }
   }
 
