@@ -21,7 +21,7 @@ import org.seqshard.cluster.net.Security;
 
 /** One catalog with its own loopback address and folder, which counts the calls that it gets. */
 class Member implements ServerInterceptor {
-  static final Security SECURITY = new Security("not a secret, and only for loopback", false);
+  static final Security SECURITY = new Security("not a secret, and only for loopback");
 
   final AtomicLong calls = new AtomicLong();
   final Set<SocketAddress> connections = ConcurrentHashMap.newKeySet();

@@ -45,7 +45,7 @@ class ReadingNode {
     int index = Integer.parseInt(args[1]);
     int firstPort = Integer.parseInt(args[2]);
     Path folder = Path.of(args[4]);
-    var security = new Security("an experiment on loopback, with no data", false);
+    var security = new Security("an experiment on loopback, with no data");
     var founding = new NodeConfig.Founding(Settings.getDefaultInstance(), "unused");
     peers = new Peers(security);
     var config =

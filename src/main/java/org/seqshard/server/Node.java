@@ -9,10 +9,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
@@ -86,7 +88,7 @@ public final class Node implements Closeable {
     Path folder = setup.folder();
     Addresses addresses = setup.addresses();
     parts.register(new FolderLock(folder, LOCK_PATIENCE));
-    var security = new Security(setup.secret(), addresses.tls());
+    var security = new Security(setup.secret());
     var peers = new Peers(security);
     parts.register(peers::close);
     store = FileStore.durable(folder.resolve("files"));
@@ -120,6 +122,7 @@ public final class Node implements Closeable {
 
     var meters = NodeMeters.of(catalog, admission, folder);
     var users = new UserRoutes(catalog);
+    var greeter = users.greeter(addresses.url());
     List<Route> routes =
         Stream.of(
                 new QueryRoute(catalog, engines, sql, admission).routes(),
@@ -135,13 +138,20 @@ public final class Node implements Closeable {
                         new Backups(catalog, store, copies, loads.turns()))
                     .routes(),
                 users.routes(),
+                List.of(greeter.route()),
                 ConsoleRoutes.routes())
             .flatMap(List::stream)
             .toList();
     var port =
         new HttpService.Port(
             addresses.httpSocket(), addresses.tls() ? certify(security.authority(), setup) : null);
-    http = new HttpService(port, routes, users::caller, folder.resolve("audit.log"), meters);
+    http =
+        new HttpService(
+            port,
+            routes,
+            bearer -> users.caller(greeter.token(bearer)),
+            folder.resolve("audit.log"),
+            meters);
     parts.register(http::close);
   }
 
@@ -150,11 +160,13 @@ public final class Node implements Closeable {
     return OwnerOnly.folder(folder);
   }
 
-  private static Tls certify(Authority authority, NodeSetup setup) throws IOException {
+  private static Supplier<Tls> certify(Authority authority, NodeSetup setup) throws IOException {
     OwnerOnly.write(setup.folder().resolve("ca.pem"), authority.certificatePem());
-    var identity =
-        authority.issue(List.of(setup.addresses().host(), "localhost", Addresses.LOOPBACK));
-    return Tls.builder().privateKey(identity.key()).privateKeyCertChain(identity.chain()).build();
+    var hosts = List.of(setup.addresses().host(), "localhost", Addresses.LOOPBACK);
+    return () -> {
+      var identity = authority.issue(hosts, Instant.now());
+      return Tls.builder().privateKey(identity.key()).privateKeyCertChain(identity.chain()).build();
+    };
   }
 
   /**

@@ -74,7 +74,7 @@ import org.seqshard.wire.Source;
 
 /** Nodes on real sockets over a catalog in memory, with a hook before each call between them. */
 public final class LoadCluster implements AutoCloseable {
-  private static final Security SECURITY = new Security("secret".repeat(6), false);
+  private static final Security SECURITY = new Security("secret".repeat(6));
   public static final Settings SETTINGS =
       Settings.newBuilder()
           .setBinRadius(200)

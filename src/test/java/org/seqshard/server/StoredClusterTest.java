@@ -120,7 +120,7 @@ class StoredClusterTest {
 
   /** As {@code --recover} does, but with no call to the old port, which may be anyone's now. */
   private static void moveToItsNewAddress(NodeSetup setup) {
-    var security = new Security(setup.secret(), false);
+    var security = new Security(setup.secret());
     String name = setup.addresses().name();
     FileStore files = FileStore.durable(setup.folder().resolve("files"));
     try (var peers =

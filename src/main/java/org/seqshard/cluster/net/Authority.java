@@ -50,8 +50,10 @@ public final class Authority {
   private static final X500Name NAME = new X500Name("CN=seqshard cluster authority");
   private static final Instant FROM = Instant.parse("2020-01-01T00:00:00Z");
   private static final Instant UNTIL = Instant.parse("2120-01-01T00:00:00Z");
-  private static final Duration ISSUED_FOR = Duration.ofDays(800);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+  /** Apple's systems refuse a server's certificate that lasts over 825 days in all. */
+  private static final Duration EACH_WAY = Duration.ofDays(400);
+
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final char[] NO_PASSWORD = {};
 
@@ -100,8 +102,20 @@ public final class Authority {
         + "\n-----END CERTIFICATE-----\n";
   }
 
-  /** A fresh key, certified for these host names and IP addresses. */
-  public Identity issue(List<String> hosts) {
+  /** A fresh key for HTTPS, certified for these host names and IP addresses around this time. */
+  public Identity issue(List<String> hosts, Instant now) {
+    return issue(hosts, now.minus(EACH_WAY), now.plus(EACH_WAY));
+  }
+
+  /**
+   * Valid by any clock. The key ends with the process, and the secret could certify another, so
+   * dates would guard nothing.
+   */
+  Identity issueForPeers(String name) {
+    return issue(List.of(name), Instant.EPOCH, UNTIL);
+  }
+
+  private Identity issue(List<String> hosts, Instant from, Instant until) {
     return surely(
         () -> {
           var generator = KeyPairGenerator.getInstance("EC");
@@ -109,13 +123,12 @@ public final class Authority {
           KeyPair pair = generator.generateKeyPair();
           var names = hosts.stream().map(Authority::hostName).toArray(GeneralName[]::new);
           KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-          Instant now = Instant.now();
           var draft =
               draft(
                       new X500Name("CN=seqshard node"),
                       SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded()),
-                      now.minus(CLOCK_SKEW),
-                      now.plus(ISSUED_FOR))
+                      from,
+                      until)
                   .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names))
                   .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes));
           return new Identity(pair.getPrivate(), List.of(sign(draft), certificate));

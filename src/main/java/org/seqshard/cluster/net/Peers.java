@@ -119,7 +119,7 @@ public class Peers implements AutoCloseable {
             .keepAliveTimeout(KEEP_ALIVE_SECONDS, SECONDS)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
-            .intercept(new IdleRace(), security.proof())
+            .intercept(new IdleRace(), new Protocol())
             .build();
     return new Connection(channel, new AtomicLong(System.nanoTime()), new AtomicInteger());
   }

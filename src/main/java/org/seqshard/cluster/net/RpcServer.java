@@ -41,7 +41,7 @@ public final class RpcServer implements AutoCloseable {
             .keepAliveTime(KEEP_ALIVE_SECONDS, SECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .intercept(security.guard());
+            .intercept(new Protocol());
     services.forEach(builder::addService);
     try {
       return new RpcServer(builder.build().start());

@@ -1,6 +1,6 @@
 /**
- * Calls between nodes. Every call proves that it knows the cluster's secret. Callbacks run on a few
- * shared network threads and must never block.
+ * Calls between nodes. Both ends of a connection prove that they know the cluster's secret.
+ * Callbacks run on a few shared network threads and must never block.
  */
 @NullMarked
 package org.seqshard.cluster.net;

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
@@ -33,9 +34,12 @@ public final class HttpService implements AutoCloseable {
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("http-timer").daemon().factory());
 
-  /** Where to listen, with what certificate if over TLS, and how long a read waits for a client. */
-  public record Port(InetSocketAddress address, @Nullable Tls tls, Duration longestSilence) {
-    public Port(InetSocketAddress address, @Nullable Tls tls) {
+  /**
+   * Where to listen, what issues certificates if over TLS, and how long a read waits for a client.
+   */
+  public record Port(
+      InetSocketAddress address, @Nullable Supplier<Tls> tls, Duration longestSilence) {
+    public Port(InetSocketAddress address, @Nullable Supplier<Tls> tls) {
       this(address, tls, Exchange.LONGEST_STALL);
     }
   }
@@ -68,7 +72,9 @@ public final class HttpService implements AutoCloseable {
             .addConnectionSelector(new WatchedHttp1())
             .routing(routing -> routing.any(dispatcher));
     if (port.tls != null) {
-      config.tls(port.tls);
+      config.tls(port.tls.get());
+      Supplier<Tls> issuer = port.tls;
+      var _ = timer.scheduleWithFixedDelay(() -> renew(issuer), 1, 1, TimeUnit.HOURS);
     }
     address = port.address;
     server = config.build();
@@ -91,6 +97,11 @@ public final class HttpService implements AutoCloseable {
           "Cannot listen on %s:%d. Is the port in use?"
               .formatted(address.getHostString(), address.getPort()));
     }
+  }
+
+  /** Later connections get a fresh certificate, so none runs out however long the node runs. */
+  void renew(Supplier<Tls> issuer) {
+    server.reloadTls(issuer.get());
   }
 
   private void everyTick(Runnable task) {

@@ -1,20 +1,27 @@
 package org.seqshard.server.routes;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Greeting;
+import org.seqshard.common.api.TokenHash;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Caller;
 import org.seqshard.server.http.Exchange;
+import org.seqshard.server.http.Greeter;
 import org.seqshard.server.http.Route;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.UserRecord;
@@ -33,15 +40,36 @@ public record UserRoutes(Catalog catalog) {
         Route.delete("/v1/users", Access.ADMIN, this::revoke));
   }
 
-  /** A node cut off from the voters goes by the users that it last knew. */
   public Caller caller(String token) {
-    Optional<Caller> caller;
+    return find((state, sure) -> state.userWithToken(token).map(user -> asCaller(user, sure)));
+  }
+
+  /** For the node that has this URL. */
+  public Greeter greeter(URI own) {
+    return new Greeter(
+        url -> url.equals(Greeting.spelling(own)),
+        url ->
+            catalog.current().nodes().values().stream()
+                .anyMatch(node -> url.equals(Greeting.spelling(URI.create(node.getHttpUrl())))),
+        id -> find((state, _) -> hashWithId(state, id)));
+  }
+
+  private static Optional<TokenHash> hashWithId(CatalogState state, String id) {
+    return state.head().getUsersMap().values().stream()
+        .map(user -> new TokenHash(HashCode.fromBytes(user.getTokenHash().toByteArray())))
+        .filter(hash -> hash.id().equals(id))
+        .findAny();
+  }
+
+  /** A node cut off from the voters goes by the users that it last knew, and is not sure. */
+  private <T> T find(BiFunction<CatalogState, Boolean, Optional<T>> lookUp) {
+    Optional<T> found;
     try (StateHold newest = catalog.pin()) {
-      caller = newest.state().userWithToken(token).map(user -> asCaller(user, true));
+      found = lookUp.apply(newest.state(), true);
     } catch (SeqshardException outOfTouch) {
-      caller = catalog.current().userWithToken(token).map(user -> asCaller(user, false));
+      found = lookUp.apply(catalog.current(), false);
     }
-    return caller.orElseThrow(
+    return found.orElseThrow(
         () ->
             new SeqshardException(
                 ErrorCode.UNAUTHENTICATED,

@@ -39,6 +39,7 @@ final class Caller implements AutoCloseable {
   boolean connectHome() {
     try {
       connection = new NodeConnection(home(), credentials, patience, NodeConnection.FIRST_CONTACT);
+      connection.prove(() -> false);
       health.watch(home());
       return true;
     } catch (IOException _) {

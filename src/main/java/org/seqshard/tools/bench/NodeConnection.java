@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -22,6 +23,7 @@ import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.Timeout;
+import org.seqshard.tools.client.Challenge;
 import org.seqshard.tools.client.Credentials;
 
 /**
@@ -40,6 +42,9 @@ public final class NodeConnection implements AutoCloseable {
   private final Timeout patience;
   private final DefaultBHttpClientConnection http =
       new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+
+  /** Whether the other end of this connection is known to be the node, and may have the token. */
+  private boolean proved;
 
   /** A whole reply. The version is 0 unless it answers a query. */
   public record Reply(int status, long version, String body) {}
@@ -63,6 +68,7 @@ public final class NodeConnection implements AutoCloseable {
       socket.setSoTimeout((int) toConnect.toMillis());
       http.bind(secure ? secured(socket) : socket);
       http.setSocketTimeout(STALL);
+      proved = secure;
     } catch (IOException failure) {
       socket.close();
       throw failure;
@@ -98,6 +104,10 @@ public final class NodeConnection implements AutoCloseable {
    */
   public Reply query(String sql, long timeoutSeconds, BooleanSupplier keepWaiting)
       throws IOException {
+    Optional<Reply> refusal = prove(keepWaiting);
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
     byte[] body = sql.getBytes(UTF_8);
     var request =
         new BasicClassicHttpRequest("POST", "/v1/query?format=tsv&timeout=" + timeoutSeconds);
@@ -105,6 +115,20 @@ public final class NodeConnection implements AutoCloseable {
     request.addHeader("Content-Length", body.length);
     request.setEntity(new ByteArrayEntity(body, null));
     return exchange(request, keepWaiting);
+  }
+
+  /** Has the node prove itself, unless it has. Returns its reply if it declines to. */
+  Optional<Reply> prove(BooleanSupplier keepWaiting) throws IOException {
+    if (!proved) {
+      var challenge = new Challenge(node, credentials);
+      Reply reply = exchange(new BasicClassicHttpRequest("GET", challenge.target()), keepWaiting);
+      if (reply.status != 200) {
+        return Optional.of(reply);
+      }
+      challenge.check(reply.body.getBytes(UTF_8));
+      proved = true;
+    }
+    return Optional.empty();
   }
 
   private Reply exchange(ClassicHttpRequest request, BooleanSupplier keepWaiting)

@@ -43,22 +43,21 @@ final class Connection {
 
   Client open() throws IOException {
     List<URI> nodes = urls.stream().filter(url -> !url.isBlank()).map(Connection::parse).toList();
-    if (nodes.isEmpty() || token == null) {
-      return openLocal(nodes);
-    }
-    return new Client(nodes, checked(token), authority);
-  }
-
-  private Client openLocal(List<URI> nodes) throws IOException {
     Optional<ClusterFolder> local = ClusterFolder.lastStarted();
     List<URI> localNodes = local.isPresent() ? local.get().urls() : List.of();
+    boolean isLocal = nodes.stream().map(Client::canonical).allMatch(localNodes::contains);
+    if (token != null
+        && !nodes.isEmpty()
+        && !(isLocal && checked(token).equals(local.orElseThrow().token()))) {
+      return Client.ofNamedUrls(nodes, checked(token), authority);
+    }
     if (nodes.isEmpty() && local.isEmpty()) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
           "There is no local cluster. Start one with \"seqshard up\", or give --url and --token.");
     }
     // The local cluster's token is never sent anywhere else.
-    if (!nodes.stream().map(Client::canonical).allMatch(localNodes::contains)) {
+    if (!isLocal) {
       throw new SeqshardException(
           ErrorCode.UNAUTHENTICATED, "Give a token with --token or SEQSHARD_TOKEN.");
     }

@@ -72,7 +72,10 @@ final class NodeCommand implements Callable<Integer> {
       description = "The rack or site. Replicas go to different zones.")
   private String zone = "";
 
-  @Option(names = "--tls", negatable = true, description = "Default: on, unless on loopback.")
+  @Option(
+      names = "--tls",
+      negatable = true,
+      description = "For clients. Default: on, unless on loopback.")
   private @Nullable Boolean tls;
 
   @Option(names = "--recover", description = "Start though other voters are gone for good.")

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Greeting;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.Versions;
 
@@ -51,12 +52,22 @@ public final class Client implements AutoCloseable {
   }
 
   Client(List<URI> nodes, String token, @Nullable Path authority, Duration patience) {
+    this(nodes, token, authority, patience, false);
+  }
+
+  /** For URLs that may lead through {@link Credentials#tunnels tunnels}. */
+  public static Client ofNamedUrls(List<URI> nodes, String token, @Nullable Path authority) {
+    return new Client(nodes, token, authority, PATIENCE, true);
+  }
+
+  private Client(
+      List<URI> nodes, String token, @Nullable Path authority, Duration patience, boolean tunnels) {
     this.patience = patience;
     this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
     this.nodes = List.copyOf(nodes);
     boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
-    this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody());
-    this.transport = new Transport(token, credentials.trust());
+    this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody(), tunnels);
+    this.transport = new Transport(credentials);
     this.turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
@@ -86,7 +97,7 @@ public final class Client implements AutoCloseable {
 
   /** The URL as a node on this machine spells it. */
   public static URI canonical(URI node) {
-    return URI.create(node.toString().replace("//localhost:", "//127.0.0.1:"));
+    return URI.create(Greeting.spelling(node));
   }
 
   public Credentials credentials() {
@@ -129,7 +140,7 @@ public final class Client implements AutoCloseable {
         // Once one node has been given up on, the machine may just be slow.
         return transport.send(node, call, tried == 0 ? SilenceWatch.SHORT : SilenceWatch.LONG);
       } catch (SeqshardException e) {
-        if (!ANOTHER_NODE_MAY_DO.contains(e.code())) {
+        if (!ANOTHER_NODE_MAY_DO.contains(e.code()) && !(e instanceof Transport.NotSent)) {
           throw e;
         }
         if (silent == null && e instanceof Transport.Silent) {
@@ -224,7 +235,7 @@ public final class Client implements AutoCloseable {
       @Nullable SeqshardException earlier, SeqshardException later) {
     return earlier != null
             && later.code() == ErrorCode.UNAVAILABLE
-            && !(earlier instanceof Transport.NotSent)
+            && !(earlier instanceof Transport.NotSent && earlier.code() == ErrorCode.UNAVAILABLE)
         ? earlier
         : later;
   }

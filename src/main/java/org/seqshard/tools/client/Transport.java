@@ -2,6 +2,7 @@ package org.seqshard.tools.client;
 
 import com.google.common.base.Enums;
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
@@ -13,21 +14,26 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Ticket;
 
 /** Sends one call to one node, and turns every way of failing into a SeqshardException. */
 final class Transport implements AutoCloseable {
+  private static final Set<String> OPEN_TO_ALL = Set.of("/health", "/ready");
+
   private final HttpClient http;
   private final SilenceWatch silence;
-  private final String authorization;
+  private final Credentials credentials;
+  private final Map<URI, Ticket> tickets = new ConcurrentHashMap<>();
   private final Executor workers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("client-", 0).factory());
 
@@ -36,16 +42,16 @@ final class Transport implements AutoCloseable {
 
   private record Failure(@Nullable Map<String, Object> error) {}
 
-  Transport(String token, SSLContext trust) {
+  Transport(Credentials credentials) {
     this.http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(Duration.ofSeconds(5))
-            .sslContext(trust)
+            .sslContext(credentials.trust())
             .executor(this::execute)
             .build();
     this.silence = new SilenceWatch(http);
-    this.authorization = "Bearer " + token;
+    this.credentials = credentials;
   }
 
   /**
@@ -60,8 +66,59 @@ final class Transport implements AutoCloseable {
     }
   }
 
+  /** Without TLS, only a listener that has proved itself gets a call, and never the token. */
   Answer send(URI node, Call call, Duration patience) {
-    HttpResponse<InputStream> response = awaitHeaders(node, call, patience);
+    if (OPEN_TO_ALL.contains(call.target())) {
+      return send(node, call, null, patience);
+    }
+    if (node.getScheme().equals("https")) {
+      return send(node, call, credentials.token(), patience);
+    }
+    Ticket kept = tickets.get(node);
+    try {
+      return send(node, call, (kept == null ? greet(node, patience) : kept).bearer(), patience);
+    } catch (SeqshardException e) {
+      if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.UNAVAILABLE) {
+        tickets.remove(node);
+      }
+      if (kept == null || e.code() != ErrorCode.UNAUTHENTICATED) {
+        throw e;
+      }
+      // The node may have restarted.
+      return send(node, call, greet(node, patience).bearer(), patience);
+    }
+  }
+
+  private Ticket greet(URI node, Duration patience) {
+    var challenge = new Challenge(node, credentials);
+    try {
+      Ticket ticket =
+          challenge.check(send(node, Call.get(challenge.target()), null, patience).bytes());
+      tickets.put(node, ticket);
+      return ticket;
+    } catch (IOException e) {
+      throw unproved(node, e);
+    } catch (Silent | NotSent e) {
+      throw e;
+    } catch (SeqshardException e) {
+      // Anyone could have said so, and another node may do better.
+      throw switch (e.code()) {
+        case CANCELLED, UNAVAILABLE, NO_QUORUM -> e;
+        case UNAUTHENTICATED -> new NotSent(e.code(), e.getMessage(), e);
+        default -> unproved(node, e);
+      };
+    }
+  }
+
+  private static NotSent unproved(URI node, Exception cause) {
+    return new NotSent(
+        "What listens at %s has not proved that it is this cluster's node, so it was not sent the token. It may be another program, or seqshard 0.1.0."
+            .formatted(node),
+        cause);
+  }
+
+  private Answer send(URI node, Call call, @Nullable String bearer, Duration patience) {
+    HttpResponse<InputStream> response = awaitHeaders(node, call, bearer, patience);
     Runnable unwatch =
         silence.watch(node, SilenceWatch.LONGEST, new Answer(node, response, () -> {})::close);
     var answer = new Answer(node, response, unwatch);
@@ -71,18 +128,19 @@ final class Transport implements AutoCloseable {
     return answer;
   }
 
-  private HttpResponse<InputStream> awaitHeaders(URI node, Call call, Duration patience) {
+  private HttpResponse<InputStream> awaitHeaders(
+      URI node, Call call, @Nullable String bearer, Duration patience) {
     if (call.body().contentLength() < 0) {
       uploaded = true;
     }
     // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
     // a 100 that is over 5 s late for the reply itself, whose body then never ends.
     var request =
-        HttpRequest.newBuilder(URI.create(node + call.target()))
-            .header("Authorization", authorization)
-            .method(call.method(), call.body())
-            .build();
-    var reply = http.sendAsync(request, BodyHandlers.ofInputStream());
+        HttpRequest.newBuilder(URI.create(node + call.target())).method(call.method(), call.body());
+    if (bearer != null) {
+      request.header("Authorization", "Bearer " + bearer);
+    }
+    var reply = http.sendAsync(request.build(), BodyHandlers.ofInputStream());
     Runnable unwatch = silence.watch(node, patience, () -> reply.cancel(true));
     try {
       return reply.get();
@@ -152,7 +210,11 @@ final class Transport implements AutoCloseable {
     private static final long serialVersionUID = 1;
 
     NotSent(String message, Throwable cause) {
-      super(ErrorCode.UNAVAILABLE, message, cause);
+      this(ErrorCode.UNAVAILABLE, message, cause);
+    }
+
+    NotSent(ErrorCode code, String message, Throwable cause) {
+      super(code, message, cause);
     }
   }
 }

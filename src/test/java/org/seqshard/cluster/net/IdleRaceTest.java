@@ -17,7 +17,7 @@ import org.seqshard.wire.ActivityRequest;
 class IdleRaceTest {
   @Test
   void callsThatRaceAReconnectionFailAsUnavailable() throws Exception {
-    try (var peers = new Peers(new Security("s".repeat(32), false));
+    try (var peers = new Peers(new Security("s".repeat(32)));
         var notListening = new Socket()) {
       notListening.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       var channel = (ManagedChannel) peers.channel("127.0.0.1:" + notListening.getLocalPort());

@@ -2,16 +2,28 @@ package org.seqshard.cluster.net;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.Context;
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Server;
+import io.grpc.ServerCredentials;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -19,9 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogPeerGrpc;
@@ -32,7 +41,7 @@ class RpcTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
   private static final String OTHER_SECRET = "fedcba9876543210fedcba9876543210";
 
-  private static RpcServer serve(boolean tls, Callable<Long> work) {
+  private static RpcServer serve(Callable<Long> work) {
     var service =
         new CatalogPeerGrpc.CatalogPeerImplBase() {
           @Override
@@ -41,11 +50,11 @@ class RpcTest {
           }
         };
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    return RpcServer.start(address, new Security(SECRET, tls), List.of(service));
+    return RpcServer.start(address, new Security(SECRET), List.of(service));
   }
 
-  private static CompletableFuture<GlanceReply> ask(RpcServer server, Peers peers) {
-    String node = "127.0.0.1:" + server.port();
+  private static CompletableFuture<GlanceReply> ask(int port, Peers peers) {
+    String node = "127.0.0.1:" + port;
     var stub =
         CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(Duration.ofMinutes(1));
     return Calls.ask(node, reply -> stub.glance(GlanceRequest.getDefaultInstance(), reply));
@@ -53,45 +62,113 @@ class RpcTest {
 
   private static long call(RpcServer server, Security security) {
     try (var peers = new Peers(security)) {
-      return Calls.await(ask(server, peers)).getIndex();
+      return Calls.await(ask(server.port(), peers)).getIndex();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodesThatShareOnlyTheSecretCanCallEachOther(boolean tls) {
-    try (var server = serve(tls, () -> 7L)) {
-      assertEquals(7, call(server, new Security(SECRET, tls)));
+  @Test
+  void nodesThatShareOnlyTheSecretCanCallEachOther() {
+    try (var server = serve(() -> 7L)) {
+      assertEquals(7, call(server, new Security(SECRET)));
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false, false", "true, true, false", "true, false, true"})
-  void callWithAnotherSecretOrWithoutTlsNeverReachesAService(
-      boolean serverTls, boolean callerTls, boolean sameSecret) {
+  @Test
+  void callWithAnotherSecretNeverReachesAService() {
     var reached = new AtomicInteger();
-    try (var server = serve(serverTls, () -> (long) reached.incrementAndGet())) {
-      var caller = new Security(sameSecret ? SECRET : OTHER_SECRET, callerTls);
-      var error = assertThrows(SeqshardException.class, () -> call(server, caller));
+    try (var server = serve(() -> (long) reached.incrementAndGet())) {
+      var error =
+          assertThrows(SeqshardException.class, () -> call(server, new Security(OTHER_SECRET)));
       assertEquals(ErrorCode.UNAVAILABLE, error.code());
+      assertTrue(error.getMessage().contains("another cluster secret"), error.getMessage());
       assertEquals(0, reached.get());
     }
+  }
+
+  @Test
+  void listenerWithoutTlsIsToldNothingAndTakenForAnOlderRelease() throws IOException {
+    var heard = new AtomicInteger();
+    String failure = failureAtOldNode(InsecureServerCredentials.create(), heard);
+
+    assertEquals(0, heard.get());
+    assertTrue(failure.contains("0.1.0 without TLS"), failure);
+  }
+
+  @Test
+  void nodeOfTheFirstReleaseIsNamedAsSuch() throws IOException {
+    String failure =
+        failureAtOldNode(new Security(SECRET).serverCredentials(), new AtomicInteger());
+
+    assertTrue(failure.contains("it runs seqshard 0.1.0"), failure);
+  }
+
+  /** Like 0.1.0, the listener refuses each call, since none has that release's header. */
+  private static String failureAtOldNode(ServerCredentials credentials, AtomicInteger heard)
+      throws IOException {
+    var service =
+        new CatalogPeerGrpc.CatalogPeerImplBase() {
+          @Override
+          public void glance(GlanceRequest request, StreamObserver<GlanceReply> reply) {
+            heard.incrementAndGet();
+            reply.onError(Status.UNAUTHENTICATED.asException());
+          }
+        };
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    Server old =
+        NettyServerBuilder.forAddress(address, credentials).addService(service).build().start();
+    try (var peers = new Peers(new Security(SECRET))) {
+      return assertThrows(SeqshardException.class, () -> Calls.await(ask(old.getPort(), peers)))
+          .getMessage();
+    } finally {
+      old.shutdownNow();
+    }
+  }
+
+  @Test
+  void callOfTheFirstReleaseIsRefusedWithTheReason() {
+    try (var server = serve(() -> 7L)) {
+      ManagedChannel old =
+          NettyChannelBuilder.forAddress(
+                  "127.0.0.1", server.port(), new Security(SECRET).channelCredentials())
+              .overrideAuthority(Security.NODE_NAME)
+              .build();
+      var refusal =
+          assertThrows(
+              StatusRuntimeException.class,
+              () ->
+                  CatalogPeerGrpc.newBlockingStub(old).glance(GlanceRequest.getDefaultInstance()));
+      old.shutdownNow();
+
+      assertTrue(refusal.getMessage().contains("another release"), refusal.getMessage());
+    }
+  }
+
+  @Test
+  void certificatesHoldWhateverTheOtherEndsClockSays() throws GeneralSecurityException {
+    Authority authority = new Security(SECRET).authority();
+    Instant now = Instant.now();
+    for (int days : new int[] {-300, -2, 2, 300}) {
+      Date then = Date.from(now.plus(Duration.ofDays(days)));
+      authority.issue(List.of("node7"), now).chain().getFirst().checkValidity(then);
+    }
+    var forPeers = authority.issueForPeers(Security.NODE_NAME).chain().getFirst();
+    forPeers.checkValidity(Date.from(Instant.EPOCH));
+    forPeers.checkValidity(Date.from(now.plus(Duration.ofDays(10_000))));
   }
 
   @Test
   void callStartedWhileAnsweringOutlivesTheAnswer() {
     var answered = new CompletableFuture<Long>();
     var onward = new AtomicReference<CompletableFuture<GlanceReply>>();
-    var security = new Security(SECRET, false);
+    var security = new Security(SECRET);
     try (var peers = new Peers(security);
-        var far = serve(false, answered::join);
+        var far = serve(answered::join);
         var near =
             serve(
-                false,
                 () -> {
                   Context.current()
                       .addListener(_ -> answered.complete(7L), Thread::startVirtualThread);
-                  onward.set(ask(far, peers));
+                  onward.set(ask(far.port(), peers));
                   return 0L;
                 })) {
       assertEquals(0, call(near, security));
@@ -105,12 +182,10 @@ class RpcTest {
     var thrown = new SeqshardException(ErrorCode.RANGES_UNAVAILABLE, "No α\nhere.", details, null);
     try (var server =
         serve(
-            false,
             () -> {
               throw thrown;
             })) {
-      var error =
-          assertThrows(SeqshardException.class, () -> call(server, new Security(SECRET, false)));
+      var error = assertThrows(SeqshardException.class, () -> call(server, new Security(SECRET)));
       assertEquals(thrown.code(), error.code());
       assertEquals(thrown.getMessage(), error.getMessage());
       assertEquals(details, error.details());
@@ -119,14 +194,13 @@ class RpcTest {
 
   @Test
   void oneNodesAuthorityCertificateVouchesForAnothersHosts() throws GeneralSecurityException {
-    byte[] pem =
-        new Security(SECRET, true).authority().certificatePem().getBytes(StandardCharsets.UTF_8);
+    byte[] pem = new Security(SECRET).authority().certificatePem().getBytes(StandardCharsets.UTF_8);
     var trusted =
         CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(pem));
     var issued =
-        new Security(SECRET, true)
+        new Security(SECRET)
             .authority()
-            .issue(List.of("node7", "10.0.0.7"))
+            .issue(List.of("node7", "10.0.0.7"), Instant.now())
             .chain()
             .getFirst();
     issued.verify(trusted.getPublicKey());

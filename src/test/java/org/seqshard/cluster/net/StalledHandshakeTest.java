@@ -29,7 +29,7 @@ class StalledHandshakeTest {
 
   @Test
   void callReachesANodeThatLostPowerWhileItWasBeingConnectedTo() throws Exception {
-    var security = new Security("s".repeat(32), false);
+    var security = new Security("s".repeat(32));
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (var peers = new Peers(security, Duration.ofMillis(500))) {
       Future<ActivityReport> reply;

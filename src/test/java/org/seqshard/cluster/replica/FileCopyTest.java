@@ -30,7 +30,7 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
 class FileCopyTest {
-  private final Security security = new Security("secret".repeat(6), false);
+  private final Security security = new Security("secret".repeat(6));
   private final Peers peers = new Peers(security);
   private final Set<String> down = ConcurrentHashMap.newKeySet();
   private final List<RpcServer> servers = new ArrayList<>();

@@ -18,7 +18,7 @@ import org.seqshard.wire.Range;
 class NeedTest {
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(10);
 
-  private final Security security = new Security("s".repeat(32), false);
+  private final Security security = new Security("s".repeat(32));
   private final Peers peers = new Peers(security);
   private final FakeShard shard = new FakeShard(FakeShard.Manner.PAUSED, security);
   private final NodeLink replica =

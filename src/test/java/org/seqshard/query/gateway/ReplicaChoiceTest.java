@@ -25,7 +25,7 @@ class ReplicaChoiceTest {
   private static final long LIGHT_NANOS = 10_000;
   private static final long HEAVY_NANOS = MILLISECONDS.toNanos(50);
 
-  private final Security security = new Security("s".repeat(32), false);
+  private final Security security = new Security("s".repeat(32));
   private final Peers peers = new Peers(security);
   private final NodeLink.Shared shared = new NodeLink.Shared(peers);
   private final FakeShard healthy = new FakeShard(FakeShard.Manner.HEALTHY, security);

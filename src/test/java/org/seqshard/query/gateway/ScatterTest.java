@@ -32,7 +32,7 @@ import org.seqshard.wire.ShardRequest;
 class ScatterTest {
   private static final int RANGES = 30;
 
-  private final Security security = new Security("s".repeat(32), false);
+  private final Security security = new Security("s".repeat(32));
   private final Peers peers = new Peers(security);
   private final NodeLink.Shared shared = new NodeLink.Shared(peers);
   private final Cancellation cancellation = new Cancellation();

@@ -84,7 +84,7 @@ final class ShardRequests {
             };
           }
         };
-    return new Peers(new Security("unused".repeat(6), false)) {
+    return new Peers(new Security("unused".repeat(6))) {
       @Override
       public Channel channel(String node) {
         return ClientInterceptors.intercept(real.channel(node), listener);

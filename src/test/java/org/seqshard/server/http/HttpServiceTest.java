@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.TokenHash;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 
@@ -50,12 +51,13 @@ class HttpServiceTest {
             throw e;
           }
         };
+    var greeter = new Greeter(_ -> true, _ -> true, _ -> TokenHash.of("ann"));
     service =
         new HttpService(
             new HttpService.Port(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, longestSilence),
-            List.of(Route.post("/it", access, observed)),
-            HttpServiceTest::caller,
+            List.of(Route.post("/it", access, observed), greeter.route()),
+            bearer -> caller(greeter.token(bearer)),
             folder.resolve("audit.log"),
             new SimpleMeterRegistry());
     service.open();

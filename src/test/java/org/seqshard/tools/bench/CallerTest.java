@@ -21,6 +21,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.seqshard.tools.client.Credentials;
+import org.seqshard.tools.client.MockNode;
 
 class CallerTest {
   private static final InetAddress LOOPBACK = InetAddress.ofLiteral("127.0.0.1");
@@ -38,7 +39,7 @@ class CallerTest {
   private URI node(HttpHandler handler) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0, "/", handler);
     server.setExecutor(Thread::startVirtualThread);
-    server.start();
+    MockNode.greeting(server).start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
   }
@@ -53,7 +54,7 @@ class CallerTest {
   }
 
   private static Caller.Outcome ask(URI... nodes) throws Exception {
-    var credentials = new Credentials("token", SSLContext.getDefault());
+    var credentials = new Credentials("token", SSLContext.getDefault(), false);
     try (var health = new NodeHealth(credentials, PATIENCE);
         var caller = new Caller(0, List.of(nodes), credentials, PATIENCE, health)) {
       return caller.ask("SELECT 1", System.nanoTime() + Duration.ofMinutes(1).toNanos());
@@ -109,7 +110,7 @@ class CallerTest {
               }
               reply(exchange, 429, "{\"error\":{\"code\":\"OVERLOADED\"}}");
             });
-    var credentials = new Credentials("token", SSLContext.getDefault());
+    var credentials = new Credentials("token", SSLContext.getDefault(), false);
 
     try (var health = new NodeHealth(credentials, PATIENCE);
         var caller = new Caller(0, List.of(busy), credentials, PATIENCE, health)) {

@@ -73,7 +73,7 @@ class ClientTest {
 
   private static HttpServer server() throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.start();
+    MockNode.greeting(server).start();
     return server;
   }
 

@@ -53,7 +53,7 @@ class LoaderTest {
     for (int i = 0; i < 2; i++) {
       var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       node.createContext("/", this::answer);
-      node.start();
+      MockNode.greeting(node).start();
       nodes.add(node);
     }
   }

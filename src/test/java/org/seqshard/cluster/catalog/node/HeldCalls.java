@@ -26,7 +26,7 @@ final class HeldCalls extends Peers {
   private final Map<String, ClientCall.Listener<?>> open = new HashMap<>();
 
   HeldCalls() {
-    super(new Security(Tokens.generate(), false));
+    super(new Security(Tokens.generate()));
   }
 
   @SuppressWarnings("unchecked")

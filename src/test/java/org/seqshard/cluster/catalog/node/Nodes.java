@@ -46,7 +46,7 @@ final class Nodes implements AutoCloseable {
   private static final Duration LOST_AFTER = Duration.ofSeconds(5);
 
   private final Path root;
-  private final Security security = new Security(Tokens.generate(), false);
+  private final Security security = new Security(Tokens.generate());
   private final List<String> names = new ArrayList<>();
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
