@@ -147,7 +147,9 @@ class ChangesTest {
     String guided = cutAt(keeper(), second);
 
     cluster.nodes.forEach(node -> assertEquals(guided, cutAt(node, second)));
-    assertEquals(List.of(), keeper().loads.purge(false, 0, Optional.empty()).problems());
+    cluster.load(List.of(first));
+    cluster.commit(new Change(null, false, List.of(first.name())));
+    assertEquals(3, keeper().loads.purge(false, 0, Optional.empty()).version());
     cluster.nodes.forEach(node -> assertNotEquals(guided, cutAt(node, second)));
   }
 
