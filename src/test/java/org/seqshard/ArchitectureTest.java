@@ -1,5 +1,7 @@
 package org.seqshard;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -58,6 +60,17 @@ class ArchitectureTest {
   @Test
   void clientsKnowNothingOfTheServer() {
     forbid(List.of("tools.client"), packages(List.of("cluster", "query", "ingest", "server")));
+  }
+
+  @Test
+  void leasesAreNotTimedByAClockThatTimeServicesSlew() {
+    noClasses()
+        .that()
+        .haveNameMatching(
+            ".*catalog\\.(lease\\..*|node\\.(Watch|Voter(Calls|Replies)|PeerService|Reports))")
+        .should()
+        .accessTargetWhere(target(name("nanoTime")))
+        .check(SOURCE);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package org.seqshard.query.gateway;
 
 import com.carrotsearch.hppc.BitMixer;
+import com.google.common.collect.Comparators;
 import io.grpc.BindableService;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.SeqshardException;
@@ -22,6 +25,10 @@ import org.seqshard.query.shard.ShardService;
 public final class Gateway {
   /** Counts from more nodes than this go through a merge tree. */
   private static final int MAX_FAN_OUT = 64;
+
+  private static final Duration SHORTEST_ROLL_CALL = Duration.ofSeconds(1);
+  private static final Duration LONGEST_ROLL_CALL = Duration.ofSeconds(3);
+  private static final Duration TO_REPLY = Duration.ofMillis(500);
 
   private final Catalog catalog;
   private final NodeLink.Shared shared;
@@ -71,12 +78,22 @@ public final class Gateway {
         knownChroms);
   }
 
-  /** Throws RANGES_UNAVAILABLE unless every range of the state has a replica that answers. */
-  public void requireReachable(CatalogState state) {
+  /**
+   * For a query that has waited this long for the voters in vain. Throws RANGES_UNAVAILABLE if, in
+   * the time that it has left, some ranges show no replica that answers.
+   */
+  public void requireReachable(CatalogState state, Duration waited) {
+    Duration left =
+        Comparators.min(
+            LONGEST_ROLL_CALL, ClusterCatalog.longestWait(state).minus(waited).minus(TO_REPLY));
+    if (left.compareTo(SHORTEST_ROLL_CALL) < 0) {
+      return;
+    }
     Layout layout = layout(state);
     Scatter.rollCall(
         layout.routes().toList(),
-        context(layout, state.dataset(), new Cancellation(), MissingRanges::withoutMajority));
+        context(layout, state.dataset(), new Cancellation(), MissingRanges::withoutMajority),
+        left);
   }
 
   private Scatter.Context context(

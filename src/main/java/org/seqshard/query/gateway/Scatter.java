@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Lists;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -98,10 +100,32 @@ final class Scatter implements AutoCloseable {
 
   /** Returns once each of the ranges has a replica that can read it. */
   static void rollCall(List<Route> routes, Context context) {
-    List<NeededRange> needs = routes.stream().map(NeededRange::whole).toList();
-    try (var scatter = new Scatter(RangeWork.of(ShardRequest.newBuilder(), needs, 0), context)) {
+    try (var scatter = roll(routes, context)) {
       while (scatter.next() != null) {}
     }
+  }
+
+  /** Like the other, but it ends in this time, and then names the ranges that seem lost so far. */
+  static void rollCall(List<Route> routes, Context context, Duration limit) {
+    CompletableFuture.delayedExecutor(limit.toNanos(), NANOSECONDS)
+        .execute(() -> context.cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));
+    try (var scatter = roll(routes, context)) {
+      try {
+        while (scatter.next() != null) {}
+      } catch (SeqshardException e) {
+        if (e.code() != ErrorCode.DEADLINE_EXCEEDED) {
+          throw e;
+        }
+        if (scatter.errand.needs().stream().anyMatch(NeededRange::stuck)) {
+          throw scatter.givenUp();
+        }
+      }
+    }
+  }
+
+  private static Scatter roll(List<Route> routes, Context context) {
+    List<NeededRange> needs = routes.stream().map(NeededRange::whole).toList();
+    return new Scatter(RangeWork.of(ShardRequest.newBuilder(), needs, 0), context);
   }
 
   private Call.@Nullable Event poll() {

@@ -30,7 +30,6 @@ import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
 import org.seqshard.server.admission.Admission.Ticket;
 import org.seqshard.server.http.Access;
-import org.seqshard.server.http.Caller;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
 
@@ -58,7 +57,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
       exchange.note("sql", shown);
-      try (StateHold pin = pin(exchange.caller());
+      try (StateHold pin = pin(exchange);
           LocusEngine engine = engine(pin.state(), exchange, search, ticket)) {
         Result result = sql.run(query, engine, exchange.cancellation());
         try (RowSource _ = result.rows()) {
@@ -83,13 +82,13 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     return Bytes.concat(start, exchange.body());
   }
 
-  private StateHold pin(Caller caller) {
+  private StateHold pin(Exchange exchange) {
     try {
-      caller.requireConfirmed();
+      exchange.caller().requireConfirmed();
       return catalog.pin();
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.NO_QUORUM) {
-        engines.gateway().requireReachable(catalog.current());
+        engines.gateway().requireReachable(catalog.current(), exchange.age());
       }
       throw e;
     }

@@ -43,6 +43,7 @@ final class Caller implements AutoCloseable {
       health.watch(home());
       return true;
     } catch (IOException _) {
+      close();
       health.markDown(home());
       return false;
     }

@@ -24,6 +24,7 @@ import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.util.Timeout;
 import org.seqshard.tools.client.Challenge;
+import org.seqshard.tools.client.Client;
 import org.seqshard.tools.client.Credentials;
 
 /**
@@ -60,11 +61,11 @@ public final class NodeConnection implements AutoCloseable {
     this.credentials = credentials;
     this.patience = Timeout.of(patience);
     boolean secure = node.getScheme().equals("https");
-    int port = node.getPort() >= 0 ? node.getPort() : secure ? 443 : 80;
     var socket = new Socket();
     try {
       socket.setTcpNoDelay(true);
-      socket.connect(new InetSocketAddress(node.getHost(), port), (int) toConnect.toMillis());
+      socket.connect(
+          new InetSocketAddress(node.getHost(), Client.port(node)), (int) toConnect.toMillis());
       socket.setSoTimeout((int) toConnect.toMillis());
       http.bind(secure ? secured(socket) : socket);
       http.setSocketTimeout(STALL);

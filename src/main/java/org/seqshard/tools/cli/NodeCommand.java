@@ -3,6 +3,8 @@ package org.seqshard.tools.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,6 +158,7 @@ final class NodeCommand implements Callable<Integer> {
     int forPeers = Objects.requireNonNullElse(peerPort, port + 1);
     SettingsOptions.require("--port", port, 1, 65535);
     SettingsOptions.require("--peer-port", forPeers, 1, 65535);
+    checkHost("--host", host);
     if (resolve(host).isAnyLocalAddress()) {
       throw bad(
           "Others cannot call " + host + ". Give it as --bind, and this machine's name as --host.");
@@ -179,6 +182,20 @@ final class NodeCommand implements Callable<Integer> {
   private static void checkSeed(String seed) {
     if (!seed.matches("([\\w.-]+|\\[[\\p{XDigit}:.]+]):\\d{1,5}")) {
       throw bad("--join takes a host and its peer port, such as db1:7401, not \"" + seed + "\".");
+    }
+    int colon = seed.lastIndexOf(':');
+    checkHost("--join", seed.substring(0, colon));
+    SettingsOptions.require("--join's port", Integer.parseInt(seed.substring(colon + 1)), 1, 65535);
+  }
+
+  /** A name that resolves may still be one that URLs and certificates cannot hold. */
+  private static void checkHost(String option, String host) {
+    try {
+      var _ = new URI("http", null, host, -1, null, null, null);
+    } catch (URISyntaxException _) {
+      throw bad(
+          "%s \"%s\" cannot be in a URL: a host name has only letters, digits, hyphens and dots. Give another name of that machine, or its address."
+              .formatted(option, host));
     }
   }
 

@@ -100,6 +100,11 @@ public final class Client implements AutoCloseable {
     return URI.create(Greeting.spelling(node));
   }
 
+  /** The URL's port, or its scheme's. */
+  public static int port(URI node) {
+    return node.getPort() >= 0 ? node.getPort() : node.getScheme().equals("https") ? 443 : 80;
+  }
+
   public Credentials credentials() {
     return credentials;
   }

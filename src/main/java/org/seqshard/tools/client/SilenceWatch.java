@@ -1,6 +1,9 @@
 package org.seqshard.tools.client;
 
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -67,20 +70,39 @@ final class SilenceWatch implements AutoCloseable {
     var request = HttpRequest.newBuilder(node.resolve("/health")).timeout(LONG).build();
     var _ =
         http.sendAsync(request, BodyHandlers.discarding())
-            .whenComplete(
+            .whenCompleteAsync(
                 (_, failure) -> {
+                  boolean gone =
+                      failure != null
+                          && failure.getCause() instanceof ConnectException
+                          && refuses(node);
                   for (Wait wait : waits) {
                     if (wait.node.equals(node)) {
                       if (failure == null) {
                         wait.silentTicks.set(0);
-                      } else if (failure.getCause() instanceof ConnectException) {
+                      } else if (gone) {
                         // The process is gone, and its successor would pass the check for ever.
                         wait.giveUp.run();
                       }
                     }
                   }
                   beingChecked.remove(node);
-                });
+                },
+                Thread::startVirtualThread);
+  }
+
+  /**
+   * Whether the node's machine says that nothing listens. The HTTP client reports a name that does
+   * not resolve and a missing route in the same way, and a call may well outlast those.
+   */
+  private static boolean refuses(URI node) {
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(node.getHost(), Client.port(node)), (int) SHORT.toMillis());
+      return false;
+    } catch (IOException e) {
+      return e instanceof ConnectException;
+    }
   }
 
   @Override

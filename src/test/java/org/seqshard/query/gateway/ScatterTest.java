@@ -2,7 +2,9 @@ package org.seqshard.query.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -100,6 +102,25 @@ class ScatterTest {
 
     assertEquals(ErrorCode.OVERLOADED, alone.code());
     assertEquals(ErrorCode.RANGES_UNAVAILABLE, beside.code());
+  }
+
+  @Test
+  void rollCallNamesSilentRangesWithinItsLimit() {
+    var context =
+        new Scatter.Context(
+            new HedgeBudget(),
+            Integer.MAX_VALUE,
+            cancellation,
+            missing -> MissingRanges.error(missing, MissingRanges.Example.NONE));
+    List<Route> routes = List.of(route(0, Manner.PAUSED));
+
+    var error =
+        assertThrows(
+            SeqshardException.class,
+            () -> Scatter.rollCall(routes, context, Duration.ofSeconds(2)));
+
+    assertEquals(ErrorCode.RANGES_UNAVAILABLE, error.code());
+    assertTrue(cancellation.isCancelled(), "it ended before the usual 5 s of silence");
   }
 
   @Test

@@ -5,7 +5,10 @@ package org.seqshard.cluster.catalog.lease;
  * between the sending of the call and its return.
  */
 public record Moment(long earliestNanos, long latestNanos) {
-  /** Clocks need not agree, but their rates must, to within one part in this many. */
+  /**
+   * Clocks need not agree, but their rates must, to within one part in this many. They are raw
+   * clocks, which no time service slews.
+   */
   private static final long DRIFT = 100;
 
   /** The moment that the other node's clock puts this long after. */

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.net.RawTime;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Forecast;
@@ -20,9 +21,9 @@ public final class StateHolds {
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
   /** How many times its patience a query waits while there is reason to expect news. */
-  private static final int PATIENCE_WHILE_EXPECTING = 3;
+  public static final int PATIENCE_WHILE_EXPECTING = 3;
 
-  private final long origin = System.nanoTime();
+  private final long origin = RawTime.nanos();
   private final Leases leases = new Leases();
   private final SortedMultiset<Long> pinned = TreeMultiset.create();
   private final Runnable askVoters;
@@ -49,7 +50,7 @@ public final class StateHolds {
     notifyAll();
   }
 
-  /** The times are System.nanoTime's. */
+  /** The times are the raw clock's. */
   public synchronized void hear(String voter, Forecast forecast, Moment spoken) {
     leases.hear(
         voter,
@@ -142,6 +143,6 @@ public final class StateHolds {
   }
 
   private long now() {
-    return System.nanoTime() - origin;
+    return RawTime.nanos() - origin;
   }
 }

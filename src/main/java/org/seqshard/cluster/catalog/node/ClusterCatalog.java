@@ -21,6 +21,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
 import org.seqshard.cluster.catalog.voters.Roster;
@@ -101,6 +102,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     var joins = new JoinBatches(submitter::send, voting);
     peerService =
         new PeerService(history, follower, watch, submitter, joins, voter, roster, applier);
+  }
+
+  /** The longest that a query of this cluster waits for a lease. */
+  public static Duration longestWait(CatalogState state) {
+    return Duration.ofNanos(StateHolds.PATIENCE_WHILE_EXPECTING * Pace.of(state).patienceNanos());
   }
 
   private static ThreadFactory threads(String name) {

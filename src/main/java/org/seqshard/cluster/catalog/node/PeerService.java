@@ -16,6 +16,7 @@ import org.seqshard.cluster.catalog.lease.Timeline;
 import org.seqshard.cluster.catalog.voters.Roster;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.net.Calls;
+import org.seqshard.cluster.net.RawTime;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogPeerGrpc;
@@ -44,8 +45,8 @@ final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
   private final Voter voter;
   private final Roster roster;
   private final Executor threads;
-  private final Timeline timeline = new Timeline(System::nanoTime);
-  private final Attendance attendance = new Attendance(System::nanoTime);
+  private final Timeline timeline = new Timeline(RawTime::nanos);
+  private final Attendance attendance = new Attendance(RawTime::nanos);
   private volatile boolean caughtUp;
 
   PeerService(

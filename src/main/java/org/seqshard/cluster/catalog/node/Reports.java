@@ -16,7 +16,7 @@ import org.seqshard.wire.RelayReply.Hearsay;
 final class Reports {
   private final Map<String, Report> byVoter = new ConcurrentHashMap<>();
 
-  /** Its times are System.nanoTime's. */
+  /** Its times are the raw clock's. */
   record Report(String voter, GlanceReply reply, Moment spoken) {
     /** Of a relay that replied at this moment. */
     static Report of(Hearsay hearsay, Moment relayed) {

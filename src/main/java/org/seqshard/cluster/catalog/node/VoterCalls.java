@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import org.seqshard.cluster.catalog.lease.Moment;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RawTime;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogPeerGrpc.CatalogPeerStub;
 
@@ -50,11 +51,11 @@ final class VoterCalls {
     }
     var stub =
         CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(timeoutNanos, NANOSECONDS);
-    long sent = System.nanoTime();
+    long sent = RawTime.nanos();
     long listened = listeningClock.getAsLong();
     var _ =
         Calls.<T>ask(node, reply -> call.accept(stub, reply))
-            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, System.nanoTime())))
+            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, RawTime.nanos())))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.node.Reports.Report;
+import org.seqshard.cluster.net.RawTime;
 import org.seqshard.wire.GlanceReply;
 
 /** What this node makes of the voters' replies, however they reach it. Thread-safe. */
@@ -27,7 +28,7 @@ final class VoterReplies {
     this.pins = pins;
     this.listeningClock = listeningClock;
     this.heardNanos = listeningClock.getAsLong();
-    this.liveness = new Liveness(System::nanoTime, onReturn);
+    this.liveness = new Liveness(RawTime::nanos, onReturn);
   }
 
   void hear(List<Report> heard) {

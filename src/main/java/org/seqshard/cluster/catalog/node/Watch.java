@@ -20,6 +20,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.node.Reports.Report;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.RawTime;
 import org.seqshard.wire.Absentees;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
@@ -40,7 +41,7 @@ final class Watch {
   private final Sightings callers = new Sightings();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final AtomicLong wantedIndex = new AtomicLong();
-  private volatile long roundNanos = System.nanoTime();
+  private volatile long roundNanos = RawTime.nanos();
   private volatile boolean joined;
 
   Watch(
@@ -97,7 +98,7 @@ final class Watch {
                 hurried.set(false);
                 round();
               },
-              roundNanos + Pace.of(history.current()).leastGapNanos() - System.nanoTime(),
+              roundNanos + Pace.of(history.current()).leastGapNanos() - RawTime.nanos(),
               NANOSECONDS);
     }
   }
@@ -111,7 +112,7 @@ final class Watch {
 
   /** Notes the caller, to vouch for it, and tells it what the voters last said. */
   RelayReply relay(GlanceRequest request) {
-    long now = System.nanoTime();
+    long now = RawTime.nanos();
     callers.add(request.getSightingsList(), now);
     hurryTo(request.getWanted());
     var reply = RelayReply.newBuilder().setIndex(history.index());
@@ -139,7 +140,7 @@ final class Watch {
   }
 
   private void round() {
-    roundNanos = System.nanoTime();
+    roundNanos = RawTime.nanos();
     CatalogState state = history.current();
     if (!joined && !state.nodes().containsKey(self.getNode())) {
       return;
@@ -174,7 +175,7 @@ final class Watch {
         .setEpoch(state.epoch())
         .setWanted(wantedIndex.getAndSet(0))
         .addSightings(own)
-        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), System.nanoTime()))
+        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), RawTime.nanos()))
         .addAllAbsenteesDigests(knownDigests)
         .build();
   }

@@ -42,6 +42,7 @@ final class LedgerMachine extends BaseStateMachine {
   private final Committed committed;
   private volatile @Nullable Ledger ledger;
   private volatile @Nullable Throwable logFailure;
+  private volatile @Nullable Path logFolder;
 
   LedgerMachine(@Nullable LedgerImage start, Committed committed) {
     this.ledger = start == null ? null : new Ledger(start);
@@ -61,6 +62,7 @@ final class LedgerMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, group, raftStorage);
     storage.init(raftStorage);
+    logFolder = raftStorage.getStorageDir().getCurrentDir().toPath();
     if (ledger != null) {
       setLastAppliedTermIndex(GROUP_START);
       takeSnapshot();
@@ -131,6 +133,20 @@ final class LedgerMachine extends BaseStateMachine {
   private void run() {
     getLifeCycle().transition(LifeCycle.State.STARTING);
     getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  /**
+   * Ratis waits for this before it counts an entry as written. It syncs the entry's segment, but
+   * not the folder, without which a power loss can take a new segment away whole.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      Disk.sync(requireNonNull(logFolder));
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** After one failed write, as on a full disk, Ratis fails every later one but keeps its role. */

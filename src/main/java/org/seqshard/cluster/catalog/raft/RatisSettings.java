@@ -49,6 +49,8 @@ final class RatisSettings {
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(Seat.SEGMENT_BYTES));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    // Or a segment could be made, filled and counted as written between two syncs of its folder.
+    Log.setForceSyncNum(properties, 1);
     Log.setSegmentCacheNumMax(properties, 2);
     Log.setPurgeUptoSnapshotIndex(properties, true);
     // A snapshot leaves nothing older behind, or purged samples would stay on the disk.

@@ -1,0 +1,31 @@
+package org.seqshard.tools.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import picocli.CommandLine;
+
+class NodeCommandTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"--host=db_1", "--join=db_1:7401"})
+  void nameThatNoUrlCanHoldIsRefusedBeforeAnythingIsMade(String option, @TempDir Path folder) {
+    Path dir = folder.resolve("node");
+    var command =
+        CommandLine.populateCommand(new NodeCommand(), "--create", "--dir=" + dir, option);
+
+    var refusal = assertThrows(SeqshardException.class, command::call);
+
+    assertEquals(ErrorCode.BAD_INPUT, refusal.code());
+    assertTrue(refusal.getMessage().contains("letters, digits, hyphens"), refusal.getMessage());
+    assertFalse(Files.exists(dir));
+  }
+}
