@@ -10,6 +10,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.sql.run.Execution;
+import org.seqshard.query.sql.run.RowFunctions;
 
 /** The rows of an execution. It ends the execution when they end or fail, and rewords failures. */
 final class Answer implements RowSource {
@@ -65,7 +66,7 @@ final class Answer implements RowSource {
           case CalciteException _ -> detail;
           case IllegalArgumentException _ when detail.contains("logarithm") -> detail + ".";
           case IllegalStateException _ when detail.contains("SINGLE_VALUE") ->
-              "A subquery that stands for one value gave several rows.";
+              RowFunctions.SEVERAL_ROWS;
           default -> null;
         };
     return problem == null

@@ -8,7 +8,9 @@ import org.seqshard.common.columns.Heading;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.sql.language.Frontend;
 import org.seqshard.query.sql.language.Statement;
+import org.seqshard.query.sql.rewrite.LocusCheck;
 import org.seqshard.query.sql.rewrite.NameCheck;
+import org.seqshard.query.sql.rewrite.RefuseUnpushed;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.rewrite.Slots;
 import org.seqshard.query.sql.run.Compiler;
@@ -24,6 +26,7 @@ import org.seqshard.query.sql.shape.SourceMap;
 record Plan(
     List<Heading> headings,
     List<NameCheck> checks,
+    List<LocusCheck> locusChecks,
     List<Program> feeds,
     List<ScanSpec> scans,
     Program program) {
@@ -33,14 +36,19 @@ record Plan(
     var slots = new Slots(statement.operators().getCluster(), shape.values().size());
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
     var rewriter = new Rewriter(slots, pushdown);
-    RelNode main = rewriter.rewrite(statement.operators());
-    List<RelNode> feeds = new ArrayList<>();
-    while (feeds.size() < slots.feeds().size()) {
-      feeds.add(rewriter.rewrite(slots.feeds().get(feeds.size())));
+    List<Rewriter.Rewritten> parts = new ArrayList<>();
+    parts.add(rewriter.rewrite(statement.operators()));
+    while (parts.size() <= slots.feeds().size()) {
+      parts.add(rewriter.rewrite(slots.feeds().get(parts.size() - 1)));
     }
+    RefuseUnpushed.checkSharedSearches(
+        parts.stream().flatMap(part -> scansOf(part.operators()).stream()).toList());
+    RelNode main = parts.getFirst().operators();
+    List<RelNode> feeds = parts.stream().skip(1).map(Rewriter.Rewritten::operators).toList();
     return new Plan(
         statement.explain() ? Explanation.HEADINGS : statement.headings(),
         checks,
+        parts.stream().flatMap(part -> part.checks().stream()).distinct().toList(),
         feeds.stream().map(Compiler::compile).toList(),
         scansOf(main),
         statement.explain()
@@ -64,6 +72,7 @@ record Plan(
       }
     }
     scans.forEach(execution::bound);
+    locusChecks.forEach(check -> check.run(execution));
     return execution.chroms().checked(program.open(execution), execution.engine());
   }
 }

@@ -1,5 +1,7 @@
 package org.seqshard.query.sql;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import com.google.common.io.Resources;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.function.ThrowingSupplier;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.Result;
 import org.seqshard.common.columns.RowBatch;
@@ -52,6 +56,21 @@ final class Answers {
 
   static List<String> sorted(Sql sql, String text, LocusEngine engine) {
     return lines(sql, text, engine).stream().sorted().toList();
+  }
+
+  /** A generated query may keep the loci that it compares apart, which all must then refuse. */
+  static List<String> orNeverMeet(ThrowingSupplier<List<String>> answer) {
+    return assertDoesNotThrow(
+        () -> {
+          try {
+            return answer.get();
+          } catch (SeqshardException e) {
+            if (!e.getMessage().contains("never meet")) {
+              throw e;
+            }
+            return List.of(e.getMessage());
+          }
+        });
   }
 
   /** The reference's lines of TSV, the header among them, sorted. */

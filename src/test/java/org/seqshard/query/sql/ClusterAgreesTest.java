@@ -34,20 +34,23 @@ class ClusterAgreesTest {
 
   @ParameterizedTest
   @MethodSource("org.seqshard.query.sql.Answers#analystQueries")
-  void analystsQueryAgrees(String query) throws IOException {
+  void analystsQueryAgrees(String query) {
     assertAgrees(query, Search.AUTO);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {11, 12})
-  void generatedQueriesAgree(long seed) throws IOException {
+  void generatedQueriesAgree(long seed) {
     var queries = new QueryGenerator(COHORT, seed);
     for (int i = 0; i < 25; i++) {
       assertAgrees(queries.next(), i % 2 == 0 ? Search.SEEK : Search.SCAN);
     }
   }
 
-  private static void assertAgrees(String query, Search search) throws IOException {
-    assertEquals(Answers.tsv(query, REFERENCE), Answers.tsv(query, cluster, search), query);
+  private static void assertAgrees(String query, Search search) {
+    assertEquals(
+        Answers.orNeverMeet(() -> Answers.tsv(query, REFERENCE)),
+        Answers.orNeverMeet(() -> Answers.tsv(query, cluster, search)),
+        query);
   }
 }

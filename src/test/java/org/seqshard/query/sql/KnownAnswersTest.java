@@ -121,6 +121,17 @@ class KnownAnswersTest {
           SELECT name, (SELECT count(*) FROM matches m WHERE motif = 'GAATTC' AND inside(m.locus, g.locus)) FROM (SELECT * FROM regions ORDER BY name LIMIT 3) g => g1 2; g2 2; g3 0
           SELECT sample, (SELECT count(*) FROM samples o WHERE o.attributes['site'] = s.attributes['site']), (SELECT tags FROM samples o WHERE o.sample <> s.sample), EXISTS (SELECT 1 FROM UNNEST(s.tags) AS t(tag) WHERE tag <> 'lung') FROM samples s => A 1 [lung] true; B 0 [lung, it's] false
           SELECT s.sample, r.name FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.score = (SELECT max(score) FROM regions o WHERE o.strand = r.strand) AND s.bases IN (SELECT chrom_end FROM regions) => A g2; A g3; B null
+          SELECT mismatches, count(*) FROM matches WHERE motif = 'ACGTA' GROUP BY 1 HAVING count(mismatches) > 0 => 0 1
+          SELECT count(*) FILTER (WHERE mismatches = 1), count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 => 1 2
+          WITH h AS (SELECT * FROM matches WHERE motif = 'ACGTA') SELECT count(*) FROM h WHERE mismatches = 0 UNION ALL SELECT count(*) FROM h WHERE mismatches <= 1 => 1; 2
+          SELECT count(*) FROM matches WHERE motif = 'ACGTA' UNION ALL SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 => 1; 2
+          SELECT count(*) FROM regions a JOIN regions b ON overlapping(a.locus, b.locus) WHERE a.sample = 'B' AND tagged(b.sample, 'lung') => 1
+          SELECT sample, count(*) FROM samples JOIN regions USING (sample) WHERE sample > '' GROUP BY ROLLUP(sample) HAVING sample <> 'A' ORDER BY lower(sample) => B 1
+          SELECT sample, count(motif) FROM (SELECT * FROM matches WHERE motif = 'GAATTC') RIGHT JOIN samples USING (sample) WHERE tagged(sample, 'lung') GROUP BY sample => A 2; B 0
+          SELECT sample FROM samples FULL JOIN (VALUES 'B', 'C') t(sample) USING (sample) WHERE sample <> 'A' GROUP BY 1 ORDER BY sample DESC LIMIT 1 => C
+          SELECT name FROM motifs JOIN matches USING (motif) JOIN samples USING (sample) JOIN (VALUES 'A') t(x) ON x = sample WHERE motif = 'GGNCC' GROUP BY name, sample ORDER BY sample => two
+          SELECT count(*) FROM samples s JOIN matches m ON m.sample = s.sample AND m.motif = 'ACG' AND m.chrom IS NULL => 0
+          SELECT count(*) FROM matches m RIGHT JOIN samples s ON m.sample = s.sample WHERE m.motif = 'ACG' AND FALSE => 0
           SELECT x, y FROM (VALUES 'a', NULL, 'Ab') AS a(x) LEFT JOIN (SELECT 'Ab' AS y FROM samples) ON x = y => Ab Ab; Ab Ab; a null; null null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {

@@ -16,7 +16,8 @@ class PushdownTest {
   @ParameterizedTest
   @MethodSource("org.seqshard.query.sql.Answers#analystQueries")
   void analystsQueryAgrees(String query) {
-    assertFalse(agreedAnswer(query, REFERENCE).isEmpty(), query);
+    agreedAnswer(query, REFERENCE);
+    assertFalse(Answers.lines(Answers.UNPUSHED, query, REFERENCE).isEmpty(), query);
   }
 
   @ParameterizedTest
@@ -32,8 +33,10 @@ class PushdownTest {
 
   private static List<String> agreedAnswer(String query, Reference reference) {
     var engine = new ScanInterpreter(reference);
-    List<String> expected = Answers.sorted(Answers.UNPUSHED, query, reference);
-    assertEquals(expected, Answers.sorted(Answers.PUSHED, query, engine), query);
+    List<String> expected =
+        Answers.orNeverMeet(() -> Answers.sorted(Answers.UNPUSHED, query, reference));
+    assertEquals(
+        expected, Answers.orNeverMeet(() -> Answers.sorted(Answers.PUSHED, query, engine)), query);
     assertEquals(0, engine.openScans, query);
     return expected;
   }

@@ -45,6 +45,27 @@ class RefusalTest {
           SELECT * FROM matches WHERE motif = 'A' AND mismatches <= 11 => must bound them at 10
           SELECT * FROM matches WHERE motif = 'A' AND mismatches <> 1 => must bound them at 10
           SELECT * FROM (SELECT * FROM matches WHERE motif = 'A' LIMIT 5) WHERE mismatches <= 2 => must bound them at 10
+          SELECT count(*) FILTER (WHERE mismatches <= 2) FROM matches WHERE motif = 'ACGT' => beside the motif, in its WHERE or ON
+          SELECT CASE mismatches WHEN 0 THEN 'exact' END FROM matches WHERE motif = 'ACGT' => beside the motif
+          SELECT 5 - mismatches IN (4, 5) FROM matches WHERE motif = 'ACGT' => beside the motif
+          SELECT sample FROM matches WHERE motif = 'ACGT' GROUP BY sample HAVING min(mismatches) > 0 => beside the motif
+          SELECT * FROM (SELECT max(mismatches) OVER () AS worst FROM matches WHERE motif = 'ACGT') WHERE worst BETWEEN 1 AND 2 => beside the motif
+          SELECT contigs IN (SELECT mismatches FROM matches WHERE motif = 'ACGT') FROM samples => beside the motif
+          WITH h AS (SELECT * FROM matches WHERE motif = 'ACGT') SELECT count(*) FROM h UNION ALL SELECT count(*) FROM h WHERE mismatches <= 1 => in the WITH, beside the motif
+          WITH h AS (SELECT * FROM matches WHERE motif = 'ACGT') SELECT count(*) FROM h WHERE sample IN (SELECT sample FROM h WHERE mismatches = 1) => in the WITH
+          WITH h AS (SELECT * FROM matches WHERE motif = 'ACGT') SELECT count(*) FROM h a JOIN h b ON near(a.locus, b.locus, 9) AND b.mismatches <= 1 => in the WITH
+          SELECT 1 FROM regions t JOIN regions n ON overlapping(t.locus, n.locus) WHERE t.sample = 'S1' AND n.sample = 'S2' => A locus belongs to its sample
+          SELECT 1 FROM regions t WHERE sample = 'S1' AND NOT EXISTS (SELECT 1 FROM regions n WHERE n.sample LIKE '%2' AND near(t.locus, n.locus, 5)) => different samples
+          SELECT 1 FROM regions t, regions n WHERE tagged(t.sample, 'lung') AND NOT tagged(n.sample, 'lung') AND n.locus = nearest(t.locus, 'gene') => different samples
+          SELECT distance(t.locus, n.locus) FROM regions t JOIN samples s USING (sample), regions n WHERE s.attributes['site'] = 'Oslo' AND n.sample = 'S0' => different samples
+          SELECT 1 FROM regions WHERE sample = 'S1' AND locus NOT IN (SELECT locus FROM regions WHERE sample = 'S2') => different samples
+          SELECT locus FROM regions WHERE sample = 'S1' EXCEPT SELECT locus FROM regions WHERE sample = 'S2' => different samples
+          SELECT 1 FROM regions a JOIN regions b ON a.sample < b.sample AND inside(a.locus, b.locus) => different samples
+          SELECT 1 FROM regions a JOIN regions b ON inside(a.locus, b.locus) WHERE a.chrom = 'chr1' AND b.chrom = 'chr2' => different chroms
+          SELECT sample FROM regions GROUP BY ROLLUP(sample, sample) => repeats a key
+          SELECT sample FROM regions r GROUP BY ROLLUP((r.sample, strand), 1) => repeats a key
+          SELECT sample FROM regions JOIN samples a USING (sample), samples b => Put its table's name
+          SELECT 1 FROM regions JOIN samples USING (sample) WHERE sample = 's1' => Did you mean "S1"?
           SELECT * FROM matches WHERE motif = 'A' AND (pam = 'NGG' OR pam = 'NAG') => takes one pam
           SELECT * FROM samples WHERE 1 = 0 AND tagged(sample, 'lng') => column 54: Version 1 has no tag "lng". Did you mean "lung"?
           SELECT 1 FROM (SELECT sample, inside(locus, 'pek') FROM regions) LIMIT 0 => Did you mean "peak"?

@@ -143,7 +143,7 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
     }
   }
 
-  private static List<JoinType> joinsByName(SqlNode from) {
+  static List<JoinType> joinsByName(SqlNode from) {
     List<JoinType> types = new ArrayList<>();
     if (from instanceof SqlJoin join) {
       if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {

@@ -2,14 +2,18 @@ package org.seqshard.query.sql.language;
 
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptTable;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.hint.RelHint;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
@@ -17,13 +21,14 @@ import org.apache.calcite.rex.RexCorrelVariable;
 import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
-import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.AggregatingSelectScope;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlRexConvertlet;
@@ -34,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.ColumnType;
+import org.seqshard.query.sql.scan.Rewrite;
+import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.Types;
 
 /** Converts a validated query to operators. */
@@ -50,6 +57,10 @@ final class Converter extends SqlToRelConverter {
 
   private final List<RelNode> selects = new ArrayList<>();
   private final IdentityHashMap<SqlNode, RelNode> groupings = new IdentityHashMap<>();
+  private final Map<SqlParserPos, Integer> places = new HashMap<>();
+
+  /** Of the table being converted. It is the same for each reader of a WITH. */
+  private int place;
 
   Converter(Validator validator, CalciteCatalogReader tables, RelOptCluster cluster) {
     super(null, validator, tables, cluster, Converter::convertlet, CONFIG);
@@ -72,6 +83,23 @@ final class Converter extends SqlToRelConverter {
     }
     selects.add(converted);
     return converted;
+  }
+
+  @Override
+  protected void convertFrom(
+      Blackboard select, @Nullable SqlNode from, @Nullable List<String> names) {
+    if (from instanceof SqlIdentifier table) {
+      place = places.computeIfAbsent(table.getParserPosition(), _ -> places.size());
+    }
+    super.convertFrom(select, from, names);
+  }
+
+  @Override
+  public RelNode toRel(RelOptTable table, List<RelHint> hints) {
+    RelNode leaf = super.toRel(table, hints);
+    return leaf instanceof ScanRel scan && scan.spec().left().matches()
+        ? new ScanRel(cluster, scan.spec().withSide(false, scan.spec().left().at(place)))
+        : leaf;
   }
 
   @Override
@@ -114,20 +142,9 @@ final class Converter extends SqlToRelConverter {
                         keys.groupExprProjection.get(access.getField().getIndex())))
                 : access;
           }
-
-          @Override
-          public RexNode visitSubQuery(RexSubQuery subQuery) {
-            return super.visitSubQuery(subQuery.clone(inAllOf(subQuery.rel)));
-          }
-
-          private RelNode inAllOf(RelNode query) {
-            return query
-                .copy(query.getTraitSet(), query.getInputs().stream().map(this::inAllOf).toList())
-                .accept(this);
-          }
         };
     RelNode input = readingKeys(operator.getInput(0), groups, keys);
-    return operator.copy(operator.getTraitSet(), List.of(input)).accept(toKeys);
+    return Rewrite.inAllOf(operator.copy(operator.getTraitSet(), List.of(input)), toKeys);
   }
 
   private static @Nullable SqlRexConvertlet convertlet(SqlCall call) {

@@ -60,6 +60,9 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
   SeqshardException of(CalciteContextException e) {
     String message =
         Objects.requireNonNullElse(Objects.requireNonNullElse(e.getCause(), e).getMessage(), "");
+    if (message.endsWith("is ambiguous")) {
+      message += ". Put its table's name and a dot before it";
+    }
     Matcher unknown = UNKNOWN.matcher(message);
     return error(
         offset(e.getPosLine(), e.getPosColumn()),

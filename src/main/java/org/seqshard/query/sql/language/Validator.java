@@ -2,6 +2,7 @@ package org.seqshard.query.sql.language;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -109,6 +110,29 @@ final class Validator extends SqlValidatorImpl {
       checkWindow(scope, over.operand(0), type);
     }
     return type;
+  }
+
+  @Override
+  protected void validateSelect(SqlSelect select, RelDataType target) {
+    SharedColumns.qualify(this, select);
+    super.validateSelect(select, target);
+    if (select.getGroup() != null) {
+      select.getGroup().forEach(Validator::checkRollup);
+    }
+  }
+
+  /** Calcite makes one grouping of two that a repeated key leaves alike. */
+  private static void checkRollup(SqlNode key) {
+    if (key instanceof SqlCall rollup && rollup.getKind() == SqlKind.ROLLUP) {
+      Set<String> keys = new HashSet<>();
+      for (SqlNode step : rollup.getOperandList()) {
+        List<SqlNode> added =
+            step.getKind() == SqlKind.ROW ? ((SqlCall) step).getOperandList() : List.of(step);
+        if (!keys.addAll(added.stream().map(SqlUtil::stripAs).map(String::valueOf).toList())) {
+          throw new Mistake(rollup, "This ROLLUP repeats a key. Name each key once.");
+        }
+      }
+    }
   }
 
   /** In {@code SELECT sum(x) AS x … ORDER BY sum(x)}, Calcite would sum the sum. */

@@ -20,6 +20,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Turns a subquery that runs for each outer row into a join, or else leaves it to run so. Both of

@@ -5,6 +5,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Union;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Adds a DISTINCT wherever only the presence of a row matters, for {@link PushCounts} to push. The

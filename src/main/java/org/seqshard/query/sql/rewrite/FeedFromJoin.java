@@ -10,6 +10,7 @@ import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.mapping.IntPair;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.wire.Field;
 

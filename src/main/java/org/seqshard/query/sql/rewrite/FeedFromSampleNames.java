@@ -6,6 +6,7 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.SmallTable;
 import org.seqshard.query.sql.scan.SmallTableRel;
 import org.seqshard.wire.Field;

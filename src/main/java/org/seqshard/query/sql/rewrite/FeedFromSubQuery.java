@@ -9,6 +9,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlKind;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.wire.Field;
 
 /** Runs the subquery of {@code motif IN (SELECT ...)} or {@code sample IN (SELECT ...)} first. */

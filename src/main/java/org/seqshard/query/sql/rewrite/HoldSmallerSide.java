@@ -5,6 +5,7 @@ import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.rules.JoinCommuteRule;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanRel;
 
 /** A hash join holds its right input in memory, so a listing of a scan's rows goes on the left. */

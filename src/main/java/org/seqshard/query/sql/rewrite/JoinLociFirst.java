@@ -13,6 +13,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.apache.calcite.util.mapping.Mappings;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Reorders {@code motifs JOIN matches JOIN regions} and the like, so that the two scans meet first

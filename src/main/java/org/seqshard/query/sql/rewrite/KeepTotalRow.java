@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.tools.RelBuilder;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Gives a ROLLUP of no rows its total, which Calcite leaves out. An outer join from a single row

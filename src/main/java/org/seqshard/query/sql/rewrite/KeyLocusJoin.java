@@ -11,6 +11,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.language.LocusCall;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** Gives a locus join that no scan took a hash key, since only loci of one contig can fit. */
 record KeyLocusJoin() implements Rewrite {

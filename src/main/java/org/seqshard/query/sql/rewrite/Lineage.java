@@ -40,7 +40,7 @@ record Lineage(RelNode operator, int column) {
     return !Types.isText(cast.getType()) || RexUtil.isLosslessCast(cast);
   }
 
-  private static Lineage ofInputs(RelNode operator, int column) {
+  static Lineage ofInputs(RelNode operator, int column) {
     int leftColumns = operator.getInput(0).getRowType().getFieldCount();
     return operator instanceof BiRel pair && column >= leftColumns
         ? new Lineage(pair.getRight(), column - leftColumns)

@@ -21,6 +21,7 @@ import org.seqshard.query.sql.language.LocusCall;
 import org.seqshard.query.sql.language.Statement;
 import org.seqshard.query.sql.scan.Bindings;
 import org.seqshard.query.sql.scan.Operand;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.Types;
 import org.seqshard.wire.Field;
 

@@ -19,6 +19,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** The row of an enclosing query, as a correlated subquery reads it. */
 record OuterRow(Set<CorrelationId> variables) {
@@ -51,7 +52,7 @@ record OuterRow(Set<CorrelationId> variables) {
   /** The values that a query reads, each once. */
   List<RexNode> valuesIn(RelNode query) {
     Set<RexNode> values = new LinkedHashSet<>();
-    var _ = inAllOf(query, replacingValues(value -> noted(value, values)));
+    var _ = Rewrite.inAllOf(query, replacingValues(value -> noted(value, values)));
     return List.copyOf(values);
   }
 
@@ -95,10 +96,5 @@ record OuterRow(Set<CorrelationId> variables) {
             : super.visitFieldAccess(access);
       }
     };
-  }
-
-  static RelNode inAllOf(RelNode query, RexShuttle change) {
-    Rewrite inOne = operator -> operator.accept(change);
-    return inOne.everywhere(query);
   }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Condition;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.Side;

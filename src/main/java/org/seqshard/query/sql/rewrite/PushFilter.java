@@ -11,6 +11,7 @@ import org.apache.calcite.rex.RexNode;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Condition;
 import org.seqshard.query.sql.scan.Operand;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.Side;

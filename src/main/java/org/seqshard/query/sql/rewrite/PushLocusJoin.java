@@ -12,6 +12,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.language.LocusCall;
 import org.seqshard.query.sql.scan.FitSpec;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.ScanSpec;

@@ -2,6 +2,7 @@ package org.seqshard.query.sql.rewrite;
 
 import org.apache.calcite.rel.RelNode;
 import org.seqshard.query.sql.scan.Condition;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.Types;
 

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
 import org.seqshard.query.sql.scan.Condition;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 
 /** Turns track tests that are values rather than filters, as in CASE or GROUP BY, into flags. */

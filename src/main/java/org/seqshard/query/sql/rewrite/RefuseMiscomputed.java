@@ -17,6 +17,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** Refuses what Calcite 1.42 accepts and then answers wrongly. */
 record RefuseMiscomputed() implements Rewrite {

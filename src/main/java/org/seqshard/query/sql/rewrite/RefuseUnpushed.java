@@ -1,40 +1,47 @@
 package org.seqshard.query.sql.rewrite;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Filter;
-import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.sql.SqlKind;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.language.Functions;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanRel;
+import org.seqshard.query.sql.scan.ScanSpec;
+import org.seqshard.query.sql.scan.Side;
 import org.seqshard.query.sql.scan.SourceBinder;
 import org.seqshard.wire.Field;
 
 /**
- * Refuses a PAM, or a condition on mismatches, that did not reach its scan. Left alone, the second
- * would quietly filter an exact search.
+ * Refuses a PAM that did not reach its scan, and a test of mismatches whose search has no bound.
+ * That search is exact, so the test would quietly see only exact hits.
  */
-record RefuseUnpushed() implements Rewrite {
+public final class RefuseUnpushed implements Rewrite {
+  /** Each is followed once, since a chain of WITH can double the ways to it at each step. */
+  private final Set<Lineage> followed = new HashSet<>();
+
+  RefuseUnpushed() {}
+
   @Override
   public RelNode apply(RelNode operator) {
-    boolean filters = operator instanceof Filter || operator instanceof Join;
+    if (operator instanceof Correlate join) {
+      join.getRequiredColumns().forEach(column -> requireBound(new Lineage(join, column)));
+    }
     return operator.accept(
         new RexShuttle() {
-          @Override
-          public RexNode visitInputRef(RexInputRef column) {
-            if (filters
-                && Lineage.read(operator, column)
-                    .getFirst()
-                    .sometimes(RefuseUnpushed::isExactSearch)) {
-              throw SourceBinder.unboundedMismatches();
-            }
-            return column;
-          }
-
           @Override
           public RexNode visitCall(RexCall call) {
             if (call.getOperator().equals(Functions.PAM3)
@@ -43,13 +50,59 @@ record RefuseUnpushed() implements Rewrite {
                   ErrorCode.BAD_QUERY,
                   "A search of matches takes one pam = '...' and one pam5 = '...', each joined to its motifs by AND.");
             }
+            if (call.isA(SqlKind.COMPARISON)
+                || call.isA(SqlKind.SEARCH)
+                || call.getOperator().equals(Functions.IN_SET)) {
+              requireBound(operator, call);
+            }
             return super.visitCall(call);
           }
         });
   }
 
-  private static boolean isExactSearch(Lineage origin) {
-    return origin.isScanned(Field.MISMATCHES)
-        && !((ScanRel) origin.operator()).spec().left().inexact();
+  /** Follows a value down to all that it is computed from. A count or a rank is a new value. */
+  private void requireBound(Lineage value) {
+    if (!followed.add(value)) {
+      return;
+    }
+    switch (value.operator()) {
+      case ScanRel scan -> {
+        if (value.isScanned(Field.MISMATCHES) && !scan.spec().left().inexact()) {
+          throw SourceBinder.unboundedMismatches();
+        }
+      }
+      case Project project -> requireBound(project, project.getProjects().get(value.column()));
+      case Aggregate groups when value.column() >= groups.getGroupCount() -> {
+        AggregateCall call = groups.getAggCallList().get(value.column() - groups.getGroupCount());
+        if (call.getAggregation().getKind() != SqlKind.COUNT) {
+          call.getArgList().forEach(column -> requireBound(Lineage.ofInputs(groups, column)));
+        }
+      }
+      default -> value.sources().forEach(this::requireBound);
+    }
+  }
+
+  private void requireBound(RelNode operator, RexNode value) {
+    if (value instanceof RexInputRef column) {
+      requireBound(Lineage.ofInputs(operator, column.getIndex()));
+    } else if (value instanceof RexCall call && !call.isA(SqlKind.COUNT)) {
+      call.getOperands().forEach(operand -> requireBound(operator, operand));
+    }
+  }
+
+  /** A WITH is written out for each reader, whose bound would then decide which rows it has. */
+  public static void checkSharedSearches(List<ScanSpec> scans) {
+    Map<Integer, Boolean> inexactByPlace = new HashMap<>();
+    for (ScanSpec scan : scans) {
+      for (Side side : List.of(scan.left(), scan.side(scan.join() != null))) {
+        if (side.matches()
+            && inexactByPlace.computeIfAbsent(side.place(), _ -> side.inexact())
+                != side.inexact()) {
+          throw new SeqshardException(
+              ErrorCode.BAD_QUERY,
+              "Only some readers of a WITH table bound its mismatches, so they would see different rows. Put a bound such as mismatches <= 2 in the WITH, beside the motif.");
+        }
+      }
+    }
   }
 }

@@ -20,7 +20,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.tools.RelBuilder;
 
 /** Short ways to make and to inspect Calcite's operators. */
-final class Rels {
+public final class Rels {
   private Rels() {}
 
   static RexBuilder rex(RelNode operator) {
@@ -32,7 +32,7 @@ final class Rels {
     return RelFactories.LOGICAL_BUILDER.create(operator.getCluster(), null).push(operator);
   }
 
-  static RelNode project(RelNode input, List<RexNode> columns) {
+  public static RelNode project(RelNode input, List<RexNode> columns) {
     List<String> inputNames = input.getRowType().getFieldNames();
     List<String> names =
         columns.stream()
@@ -90,7 +90,7 @@ final class Rels {
   }
 
   /** A reference to each of the operator's columns. */
-  static List<RexNode> columns(RelNode operator) {
+  public static List<RexNode> columns(RelNode operator) {
     return List.copyOf(rex(operator).identityProjects(operator.getRowType()));
   }
 

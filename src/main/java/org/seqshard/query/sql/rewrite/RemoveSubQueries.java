@@ -21,6 +21,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** Takes the subqueries out of an operator's expressions, and joins them to its input. */
 record RemoveSubQueries() implements Rewrite {

@@ -10,7 +10,9 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.rules.AggregateReduceFunctionsRule;
 import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.rules.PruneEmptyRules;
 import org.apache.calcite.sql.SqlKind;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * The order of the rewrites. It is fixed, not searched by cost: more work in a scan is always
@@ -27,7 +29,10 @@ public record Rewriter(Slots slots, boolean pushdown) {
           CoreRules.JOIN_CONDITION_PUSH,
           CoreRules.FILTER_CORRELATE,
           CoreRules.FILTER_AGGREGATE_TRANSPOSE,
-          CoreRules.FILTER_SET_OP_TRANSPOSE);
+          CoreRules.FILTER_SET_OP_TRANSPOSE,
+          // A condition that is never true has lost its motifs, and empties just one side.
+          PruneEmptyRules.JOIN_LEFT_INSTANCE,
+          PruneEmptyRules.JOIN_RIGHT_INSTANCE);
 
   /** Both find a motif for a side of a join: under an OR that spans it, or through its keys. */
   private static final List<RelOptRule> IMPLY_FILTERS =
@@ -43,7 +48,17 @@ public record Rewriter(Slots slots, boolean pushdown) {
               .withFunctionsToReduce(EnumSet.of(SqlKind.AVG))
               .toRule());
 
-  public RelNode rewrite(RelNode query) {
+  /** A query's operators, and the checks of the loci that it compares. */
+  public record Rewritten(RelNode operators, List<LocusCheck> checks) {}
+
+  public Rewritten rewrite(RelNode query) {
+    RelNode filtered = withFilteredScans(query);
+    // Both modes must refuse the same queries, and only one gives scans their samples.
+    RelNode checked = pushdown ? filtered : new Rewriter(slots, true).withFilteredScans(query);
+    return new Rewritten(withWiderScans(filtered), LocusCheck.findIn(checked));
+  }
+
+  private RelNode withFilteredScans(RelNode query) {
     RelNode plan =
         everywhere(
             query,
@@ -61,7 +76,11 @@ public record Rewriter(Slots slots, boolean pushdown) {
     if (pushdown) {
       plan = everywhere(plan, new FeedFromSampleNames(slots));
     }
-    plan = everywhere(plan, new PushFilter(slots, !pushdown), new RefuseUnpushed());
+    return everywhere(plan, new PushFilter(slots, !pushdown), new RefuseUnpushed());
+  }
+
+  private RelNode withWiderScans(RelNode filtered) {
+    RelNode plan = filtered;
     if (pushdown) {
       plan =
           everywhere(

@@ -12,6 +12,7 @@ import org.apache.calcite.tools.RelBuilder;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.scan.Condition;
 import org.seqshard.query.sql.scan.FitSpec;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.Side;

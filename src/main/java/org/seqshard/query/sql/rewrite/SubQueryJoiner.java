@@ -30,6 +30,7 @@ import org.apache.calcite.tools.RelBuilder;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.language.Functions;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Replaces the subqueries in expressions by columns that it joins to some rows. Each subquery is
@@ -251,7 +252,7 @@ final class SubQueryJoiner extends RexShuttle {
         IntStream.range(0, width).mapToObj(i -> rex.makeFieldAccess(variable, i)).toList();
     RelNode right =
         finish.apply(
-            OuterRow.inAllOf(
+            Rewrite.inAllOf(
                 query.apply(row),
                 outer.replacingColumns(rex, column -> row.get(column - firstColumn))));
     rows = Decorrelate.correlate(rows, right, id, type);

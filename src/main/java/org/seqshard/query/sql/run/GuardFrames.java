@@ -12,7 +12,6 @@ import org.apache.calcite.adapter.enumerable.StrictAggImplementor;
 import org.apache.calcite.linq4j.tree.Expressions;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Project;
-import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
@@ -22,7 +21,8 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.schema.FunctionParameter;
 import org.apache.calcite.schema.ImplementableAggFunction;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.rewrite.Rels;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Calcite adds up a frame whose start moves anew for each row, long after the last row has passed a
@@ -57,14 +57,10 @@ final class GuardFrames implements Rewrite {
       return operator;
     }
     RelNode checked =
-        project(
+        Rels.project(
             project.getInput(),
             Stream.concat(project.getProjects().stream(), checks.stream()).toList());
-    return project(checked, rex.identityProjects(project.getRowType()));
-  }
-
-  private static RelNode project(RelNode input, List<? extends RexNode> columns) {
-    return LogicalProject.create(input, List.of(), columns, (List<String>) null, Set.of());
+    return Rels.project(checked, Rels.columns(project));
   }
 
   private static final class Check extends StrictAggImplementor

@@ -16,7 +16,7 @@ import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.validate.SqlUserDefinedAggFunction;
 import org.apache.calcite.util.Optionality;
 import org.seqshard.query.sql.language.Functions;
-import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** Gives their classes to the aggregates that Calcite lacks, or works out badly. */
 final class LowerAggregates implements Rewrite {

@@ -27,7 +27,7 @@ import org.seqshard.common.Strand;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.language.LocusCall;
-import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.Types;
 
 /** Replaces our functions by calls that Calcite can generate, and its unsafe ones by safe ones. */

@@ -11,7 +11,7 @@ import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.rex.RexWindowBounds;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /**
  * Works ntile out from a row's number. Calcite's own skips buckets, and scatters the larger ones.

@@ -13,7 +13,7 @@ import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.sql.SqlAggFunction;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.seqshard.query.sql.rewrite.Rewrite;
+import org.seqshard.query.sql.scan.Rewrite;
 
 /** Gives sums of integers to {@link CheckedSum}, once the scans have taken those that they can. */
 final class LowerSums implements Rewrite {

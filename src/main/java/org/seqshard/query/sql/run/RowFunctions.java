@@ -19,6 +19,9 @@ import org.seqshard.wire.Fit;
  * these by the names that {@link LowerCalls} gives, never with a null. Enums come as their numbers.
  */
 public final class RowFunctions {
+  public static final String SEVERAL_ROWS =
+      "A subquery that stands for one value gave several rows.";
+
   /** Nested calls could otherwise multiply a text's length without end. */
   private static final int MAX_BUILT_CHARS = 8192;
 
@@ -111,8 +114,7 @@ public final class RowFunctions {
 
   public static boolean atMostOne(long rows) {
     if (rows > 1) {
-      throw new SeqshardException(
-          ErrorCode.BAD_QUERY, "A subquery that stands for one value gave several rows.");
+      throw new SeqshardException(ErrorCode.BAD_QUERY, SEVERAL_ROWS);
     }
     return true;
   }

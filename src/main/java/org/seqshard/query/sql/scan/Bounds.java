@@ -23,9 +23,9 @@ import org.seqshard.wire.Field;
  * What a condition implies about one field. Each bound holds for every row that meets the
  * condition, and is exact when the condition speaks of that field alone.
  */
-record Bounds(Bindings bindings) {
+public record Bounds(Bindings bindings) {
   /** The values that the field may have; null if any. */
-  @Nullable Set<String> texts(Condition condition, Field field) {
+  public @Nullable Set<String> texts(Condition condition, Field field) {
     return switch (condition) {
       case In in when in.field() == field -> in.values().texts(bindings);
       case All(var parts) ->
@@ -70,7 +70,7 @@ record Bounds(Bindings bindings) {
         Collections.min(least.values().integers(bindings)), least.strict() ? 1 : 0);
   }
 
-  BitSet samples(Condition condition) {
+  public BitSet samples(Condition condition) {
     if (condition instanceof Tagged(var tag)) {
       return bindings.dataset().tagged(tag.text(bindings));
     }

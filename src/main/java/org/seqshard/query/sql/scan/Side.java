@@ -7,17 +7,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of {@code matches} or of {@code regions} that meet all the conditions.
  *
+ * @param place tells apart the places where the query names {@code matches}
  * @param inexact whether the query has a condition on mismatches, which must then bound them
  */
 public record Side(
     boolean matches,
+    int place,
     List<Condition> conditions,
     boolean inexact,
     @Nullable Operand pam3,
     @Nullable Operand pam5) {
 
   static Side whole(boolean matches) {
-    return new Side(matches, List.of(), false, null, null);
+    return new Side(matches, 0, List.of(), false, null, null);
   }
 
   public Side where(Condition condition) {
@@ -32,18 +34,22 @@ public record Side(
       return this;
     }
     var all = ImmutableList.<Condition>builder().addAll(conditions).add(condition).build();
-    return new Side(matches, all, inexact, pam3, pam5);
+    return new Side(matches, place, all, inexact, pam3, pam5);
+  }
+
+  public Side at(int named) {
+    return new Side(matches, named, conditions, inexact, pam3, pam5);
   }
 
   public Side asInexact() {
-    return new Side(matches, conditions, true, pam3, pam5);
+    return new Side(matches, place, conditions, true, pam3, pam5);
   }
 
   public Side withPam3(Operand pam) {
-    return new Side(matches, conditions, inexact, pam, pam5);
+    return new Side(matches, place, conditions, inexact, pam, pam5);
   }
 
   public Side withPam5(Operand pam) {
-    return new Side(matches, conditions, inexact, pam3, pam);
+    return new Side(matches, place, conditions, inexact, pam3, pam);
   }
 }

@@ -38,7 +38,7 @@ public final class SourceBinder {
   public static SeqshardException unboundedMismatches() {
     return new SeqshardException(
         ErrorCode.BAD_QUERY,
-        "A condition on mismatches must bound them at %d or less. Add one such as mismatches <= 2 beside the motif."
+        "A query that tests mismatches must bound them at %d or less, or the search is exact. Put a bound such as mismatches <= 2 beside the motif, in its WHERE or ON."
             .formatted(MAX_MISMATCHES));
   }
 

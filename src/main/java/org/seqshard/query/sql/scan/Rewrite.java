@@ -1,4 +1,4 @@
-package org.seqshard.query.sql.rewrite;
+package org.seqshard.query.sql.scan;
 
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
@@ -11,6 +11,12 @@ import org.apache.calcite.rex.RexSubQuery;
 public interface Rewrite {
   /** The operator itself if the rewrite does not apply to it. */
   RelNode apply(RelNode operator);
+
+  /** Changes the expressions of each operator, those of subqueries included. */
+  static RelNode inAllOf(RelNode query, RexShuttle change) {
+    Rewrite inOne = operator -> operator.accept(change);
+    return inOne.everywhere(query);
+  }
 
   /** Applies the rewrite to each operator, those of subqueries included, inputs first. */
   default RelNode everywhere(RelNode root) {

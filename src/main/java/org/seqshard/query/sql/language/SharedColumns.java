@@ -1,0 +1,121 @@
+package org.seqshard.query.sql.language;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names the table of a column that USING has made one of two. Calcite knows such a column only in
+ * the select list and as a whole key of GROUP BY, and hides from the planner where it comes from.
+ */
+final class SharedColumns extends SqlShuttle {
+  private final Validator validator;
+  private final SqlJoin from;
+  private final Predicate<String> isAlias;
+
+  private SharedColumns(Validator validator, SqlJoin from, Predicate<String> isAlias) {
+    this.validator = validator;
+    this.from = from;
+    this.isAlias = isAlias;
+  }
+
+  static void qualify(Validator validator, SqlSelect select) {
+    if (!(select.getFrom() instanceof SqlJoin from) || AllowList.joinsByName(from).isEmpty()) {
+      return;
+    }
+    SqlNodeList items = select.getSelectList();
+    Set<@Nullable String> aliases = new HashSet<>();
+    boolean star = false;
+    var plain = new SharedColumns(validator, from, _ -> false);
+    for (int i = 0; i < items.size(); i++) {
+      SqlNode item = items.get(i);
+      SqlNode qualified = Objects.requireNonNull(item.accept(plain));
+      if (item instanceof SqlIdentifier column && !qualified.equals(item)) {
+        items.set(i, SqlValidatorUtil.addAlias(qualified, column.getSimple()));
+      } else {
+        items.set(i, qualified);
+        aliases.add(SqlValidatorUtil.alias(item));
+        star |= item instanceof SqlIdentifier column && column.isStar();
+      }
+    }
+    plain.inConditions(from);
+    select.setWhere(plain.in(select.getWhere()));
+    select.setGroupBy((SqlNodeList) plain.in(select.getGroup()));
+    select.getWindowList().replaceAll(plain::in);
+    var later = new SharedColumns(validator, from, aliases::contains);
+    select.setHaving(later.in(select.getHaving()));
+    select.setQualify(later.in(select.getQualify()));
+    if (!star) {
+      select.setOrderBy((SqlNodeList) later.in(select.getOrderList()));
+    }
+  }
+
+  private @Nullable SqlNode in(@Nullable SqlNode clause) {
+    return clause == null ? null : clause.accept(this);
+  }
+
+  private void inConditions(SqlNode tables) {
+    if (tables instanceof SqlJoin join) {
+      inConditions(join.getLeft());
+      inConditions(join.getRight());
+      if (join.getConditionType() == JoinConditionType.ON) {
+        join.setOperand(5, new SharedColumns(validator, join, isAlias).in(join.getCondition()));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable SqlNode visit(SqlCall call) {
+    if (call.getKind() == SqlKind.AS) {
+      call.setOperand(0, in(call.operand(0)));
+      return call;
+    }
+    return call.isA(SqlKind.QUERY) ? call : super.visit(call);
+  }
+
+  @Override
+  public SqlNode visit(SqlIdentifier name) {
+    List<SqlNode> meanings =
+        name.isSimple() && !isAlias.test(name.getSimple()) ? meanings(name, from) : List.of();
+    return meanings.size() == 1 ? meanings.getFirst() : name;
+  }
+
+  private List<SqlNode> meanings(SqlIdentifier name, SqlNode tables) {
+    if (!(tables instanceof SqlJoin join)) {
+      String table = Objects.requireNonNull(SqlValidatorUtil.alias(tables));
+      return Objects.requireNonNull(validator.getNamespace(tables)).fieldExists(name.getSimple())
+          ? List.of(new SqlIdentifier(List.of(table, name.getSimple()), name.getParserPosition()))
+          : List.of();
+    }
+    List<SqlNode> left = meanings(name, join.getLeft());
+    List<SqlNode> right = meanings(name, join.getRight());
+    List<SqlNode> both = Stream.concat(left.stream(), right.stream()).toList();
+    boolean shared =
+        join.isNatural()
+            || (join.getCondition() instanceof SqlNodeList using
+                && SqlIdentifier.simpleNames(using).contains(name.getSimple()));
+    if (!shared || left.size() != 1 || right.size() != 1) {
+      return both;
+    }
+    return switch (join.getJoinType()) {
+      case FULL -> List.of(SqlStdOperatorTable.COALESCE.createCall(name.getParserPosition(), both));
+      case RIGHT -> right;
+      default -> left;
+    };
+  }
+}

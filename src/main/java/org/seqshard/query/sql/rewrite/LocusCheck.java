@@ -1,0 +1,160 @@
+package org.seqshard.query.sql.rewrite;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Intersect;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.Minus;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.sql.SqlKind;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.query.sql.language.Functions;
+import org.seqshard.query.sql.scan.Bindings;
+import org.seqshard.query.sql.scan.Bounds;
+import org.seqshard.query.sql.scan.Condition;
+import org.seqshard.query.sql.scan.Rewrite;
+import org.seqshard.query.sql.scan.ScanRel;
+import org.seqshard.query.sql.scan.Types;
+import org.seqshard.wire.Field;
+
+/**
+ * Loci that a query compares, by the conditions on the rows of each. If those keep them to
+ * different samples or chroms, the comparison is never true, and its answer would mislead.
+ */
+public record LocusCheck(Condition a, Condition b) {
+  private static final Set<SqlKind> EQUALITIES =
+      Set.of(
+          SqlKind.EQUALS,
+          SqlKind.NOT_EQUALS,
+          SqlKind.IS_DISTINCT_FROM,
+          SqlKind.IS_NOT_DISTINCT_FROM);
+  private static final Set<SqlKind> DIFFERENCES =
+      Set.of(SqlKind.NOT_EQUALS, SqlKind.LESS_THAN, SqlKind.GREATER_THAN);
+
+  public void run(Bindings bindings) {
+    var bounds = new Bounds(bindings);
+    BitSet samples = bounds.samples(a);
+    BitSet others = bounds.samples(b);
+    if (!samples.isEmpty() && !others.isEmpty() && !samples.intersects(others)) {
+      throw neverTrue(Field.SAMPLE);
+    }
+    Set<String> chroms = Objects.requireNonNullElse(bounds.texts(a, Field.CHROM), Set.of());
+    Set<String> rest = Objects.requireNonNullElse(bounds.texts(b, Field.CHROM), Set.of());
+    if (!chroms.isEmpty() && !rest.isEmpty() && Collections.disjoint(chroms, rest)) {
+      throw neverTrue(Field.CHROM);
+    }
+  }
+
+  private static SeqshardException neverTrue(Field field) {
+    return new SeqshardException(
+        ErrorCode.BAD_QUERY,
+        field == Field.CHROM
+            ? "The query compares loci that it keeps to different chroms, and those never meet."
+            : "The query compares loci that it keeps to different samples. A locus belongs to its"
+                + " sample, so those never meet. For samples with the same coordinates, write"
+                + " a.chrom = b.chrom AND a.chrom_start < b.chrom_end AND b.chrom_start < a.chrom_end.");
+  }
+
+  /** Of a plan whose scans have their conditions. Refuses at once what no value could make true. */
+  static List<LocusCheck> findIn(RelNode plan) {
+    List<LocusCheck> checks = new ArrayList<>();
+    Rewrite visit =
+        operator -> {
+          for (List<Lineage> loci : comparedIn(operator)) {
+            checks.add(new LocusCheck(rowsOf(loci.getFirst()), rowsOf(loci.getLast())));
+            refuseKeptApart(operator, loci);
+          }
+          return operator;
+        };
+    var _ = visit.everywhere(plan);
+    checks.removeIf(check -> check.a.equals(check.b));
+    return checks;
+  }
+
+  private static List<List<Lineage>> comparedIn(RelNode operator) {
+    List<List<Lineage>> pairs = new ArrayList<>();
+    if (operator instanceof Intersect || operator instanceof Minus) {
+      for (RelDataTypeField column : operator.getRowType().getFieldList()) {
+        if (Types.isLocus(column.getType())) {
+          List<Lineage> inputs = new Lineage(operator, column.getIndex()).sources();
+          inputs.stream().skip(1).forEach(other -> pairs.add(List.of(inputs.getFirst(), other)));
+        }
+      }
+    }
+    operator.accept(
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall call) {
+            if (call.isA(EQUALITIES) || call.isA(SqlKind.OTHER_FUNCTION)) {
+              pairs.add(
+                  call.getOperands().stream()
+                      .filter(operand -> Types.isLocus(operand.getType()))
+                      .flatMap(operand -> read(operator, operand).stream())
+                      .toList());
+            }
+            return super.visitCall(call);
+          }
+        });
+    pairs.removeIf(loci -> loci.size() != 2);
+    return pairs;
+  }
+
+  /** The region nearest to a locus has its sample and chrom. */
+  private static List<Lineage> read(RelNode operator, RexNode locus) {
+    return locus instanceof RexCall call && call.getOperator().equals(Functions.NEAREST)
+        ? read(operator, call.getOperands().getFirst())
+        : Lineage.read(operator, locus);
+  }
+
+  private static Condition rowsOf(Lineage locus) {
+    if (locus.operator() instanceof ScanRel scan) {
+      return new Condition.All(scan.spec().left().conditions());
+    }
+    List<Lineage> sources =
+        locus.operator() instanceof Project project
+            ? read(project, project.getProjects().get(locus.column()))
+            : locus.sources();
+    return sources.isEmpty()
+        ? Condition.All.ALWAYS
+        : ConditionReader.combine(false, sources.stream().map(LocusCheck::rowsOf).toList());
+  }
+
+  /** As by {@code a.sample <> b.sample}. */
+  private static void refuseKeptApart(RelNode operator, List<Lineage> loci) {
+    Set<RelNode> tables = Set.copyOf(Lists.transform(loci, locus -> origin(locus).operator()));
+    if (!(operator instanceof Join join) || tables.size() < 2) {
+      return;
+    }
+    for (RexNode conjunct : RelOptUtil.conjunctions(join.getCondition())) {
+      if (conjunct instanceof RexCall call && call.isA(DIFFERENCES)) {
+        List<Lineage> columns =
+            call.getOperands().stream()
+                .flatMap(operand -> Lineage.read(join, operand).stream())
+                .map(LocusCheck::origin)
+                .toList();
+        for (Field field : List.of(Field.SAMPLE, Field.CHROM)) {
+          if (tables.equals(Set.copyOf(Lists.transform(columns, Lineage::operator)))
+              && columns.stream().allMatch(column -> column.isScanned(field))) {
+            throw neverTrue(field);
+          }
+        }
+      }
+    }
+  }
+
+  private static Lineage origin(Lineage column) {
+    return column.sources().size() == 1 ? origin(column.sources().getFirst()) : column;
+  }
+}
