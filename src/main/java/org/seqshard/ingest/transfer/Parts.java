@@ -2,21 +2,26 @@ package org.seqshard.ingest.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
@@ -33,33 +38,43 @@ public final class Parts {
   private final PartSource local;
   private final Path scratch;
 
+  /** A request, and the nodes that can answer it, in the order in which to try them. */
+  public record Want(List<String> nodes, PartsRequest request) {}
+
   /** The parts are readable until this is closed, which throws if they were damaged meanwhile. */
   public static final class Pulled implements AutoCloseable {
-    private final Map<String, List<MemorySegment>> byNode = new ConcurrentHashMap<>();
+    private final List<Want> wants;
+    private final Map<Integer, List<MemorySegment>> byWant = new ConcurrentHashMap<>();
+    private final Queue<SealedParts> own = new ConcurrentLinkedQueue<>();
     private final List<Spill> lanes;
-    private volatile SealedParts own = SealedParts.of(List.of());
 
-    private Pulled(List<Spill> lanes) {
+    private Pulled(List<Want> wants, List<Spill> lanes) {
+      this.wants = wants;
       this.lanes = lanes;
     }
 
-    public List<MemorySegment> from(String node) {
-      return requireNonNull(byNode.get(node));
+    /** By the want's place in the list. */
+    public List<MemorySegment> of(int want) {
+      return requireNonNull(byWant.get(want));
     }
 
-    /** Where one node was asked. */
+    public List<MemorySegment> from(String node) {
+      return of(Iterables.indexOf(wants, want -> want.nodes().contains(node)));
+    }
+
+    /** Where there was one want. */
     public List<MemorySegment> only() {
-      return byNode.values().iterator().next();
+      return of(0);
     }
 
     @Override
     public void close() {
       lanes.forEach(Spill::close);
-      own.requireUnchanged();
+      own.forEach(SealedParts::requireUnchanged);
     }
   }
 
-  private record Received(String node, long offset, List<Long> lengths) {}
+  private record Received(int want, long offset, List<Long> lengths) {}
 
   public Parts(String self, NodeCalls calls, PartSource local, Path scratch) {
     this.self = self;
@@ -87,20 +102,22 @@ public final class Parts {
   }
 
   public Pulled pull(Map<String, PartsRequest> requests) {
+    return pull(
+        requests.entrySet().stream()
+            .map(request -> new Want(List.of(request.getKey()), request.getValue()))
+            .toList());
+  }
+
+  /** If none of a want's nodes answers, throws the last one's failure. */
+  public Pulled pull(List<Want> wants) {
     // In a random order, or every builder would start with the same node.
-    List<String> nodes = new ArrayList<>(requests.keySet());
-    nodes.remove(self);
-    Collections.shuffle(nodes);
-    Queue<String> waiting = new ConcurrentLinkedQueue<>(nodes);
-    int lanes = Math.min(LANES, nodes.size());
-    var pulled = new Pulled(Stream.generate(() -> new Spill(scratch)).limit(lanes).toList());
+    List<Integer> order = new ArrayList<>(IntStream.range(0, wants.size()).boxed().toList());
+    Collections.shuffle(order);
+    Queue<Integer> waiting = new ConcurrentLinkedQueue<>(order);
+    int lanes = Math.min(LANES, wants.size());
+    var pulled = new Pulled(wants, Stream.generate(() -> new Spill(scratch)).limit(lanes).toList());
     try {
-      InParallel.sideBySide(pulled.lanes, lane -> drain(waiting, requests, lane))
-          .forEach(pulled.byNode::putAll);
-      if (requests.containsKey(self)) {
-        pulled.own = SealedParts.of(local.read(requests.get(self)));
-        pulled.byNode.put(self, pulled.own.parts());
-      }
+      var _ = InParallel.sideBySide(pulled.lanes, lane -> drain(waiting, lane, pulled));
       return pulled;
     } catch (RuntimeException e) {
       pulled.close();
@@ -108,15 +125,10 @@ public final class Parts {
     }
   }
 
-  private Map<String, List<MemorySegment>> drain(
-      Queue<String> waiting, Map<String, PartsRequest> requests, Spill lane) {
-    Map<String, List<MemorySegment>> byNode = new ConcurrentHashMap<>();
+  private Pulled drain(Queue<Integer> waiting, Spill lane, Pulled pulled) {
     List<Received> received = new ArrayList<>();
-    for (String node; (node = waiting.poll()) != null; ) {
-      PartsRequest request = requireNonNull(requests.get(node));
-      long offset = lane.size();
-      List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
-      received.add(new Received(node, offset, lengths));
+    for (Integer want; (want = waiting.poll()) != null; ) {
+      fetch(want, lane, pulled).ifPresent(received::add);
     }
     MemorySegment all = lane.read();
     for (Received one : received) {
@@ -126,9 +138,37 @@ public final class Parts {
         parts.add(all.asSlice(at, length));
         at += length;
       }
-      byNode.put(one.node(), parts);
+      pulled.byWant.put(one.want(), parts);
     }
-    return byNode;
+    return pulled;
+  }
+
+  /** Empty if this node had the parts itself. */
+  private Optional<Received> fetch(int want, Spill lane, Pulled pulled) {
+    PartsRequest request = pulled.wants.get(want).request();
+    Iterator<String> nodes =
+        pulled.wants.get(want).nodes().stream()
+            .sorted(
+                Comparator.comparingInt(node -> node.equals(self) ? 0 : calls.isGone(node) ? 2 : 1))
+            .iterator();
+    while (true) {
+      String node = nodes.next();
+      try {
+        if (node.equals(self)) {
+          var sealed = SealedParts.of(local.read(request));
+          pulled.own.add(sealed);
+          pulled.byWant.put(want, sealed.parts());
+          return Optional.empty();
+        }
+        long offset = lane.size();
+        List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
+        return Optional.of(new Received(want, offset, lengths));
+      } catch (SeqshardException e) {
+        if (!nodes.hasNext()) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static List<Long> receive(Iterator<PartsChunk> chunks, Spill lane) {
