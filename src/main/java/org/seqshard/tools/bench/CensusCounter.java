@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
 import org.seqshard.formats.fasta.FastaSink;
 import org.seqshard.formats.regions.ContigLengths;
@@ -32,6 +33,7 @@ final class CensusCounter implements FastaSink {
   private final long[][] candidates = new long[THIRDS << THIRD_BITS][];
 
   private final ImmutableListMultimap<String, Region> regionsByChrom;
+  private final boolean anywhere;
   private final int[] counts;
   private List<Region> regions = List.of();
   private int nextRegion;
@@ -40,7 +42,8 @@ final class CensusCounter implements FastaSink {
   private long word;
   private int cleanBases;
 
-  private CensusCounter(List<String> motifs, List<Region> track) {
+  private CensusCounter(List<String> motifs, List<Region> track, boolean anywhere) {
+    this.anywhere = anywhere;
     track.sort(Comparator.comparingLong(Region::start));
     regionsByChrom = Multimaps.index(track, Region::chrom);
     counts = new int[motifs.size()];
@@ -56,11 +59,14 @@ final class CensusCounter implements FastaSink {
     Arrays.setAll(candidates, i -> lists[i].toArray());
   }
 
-  /** The hits of each motif, in their order. */
-  static int[] count(SampleInput sample, String track, List<String> motifs) throws IOException {
+  /** The hits of each motif, in their order. With no track, those anywhere. */
+  static int[] count(SampleInput sample, @Nullable String track, List<String> motifs)
+      throws IOException {
     List<Region> regions = new ArrayList<>();
-    Objects.requireNonNull(sample.tracks().get(track)).read(ContigLengths.ANY, regions::add);
-    var counter = new CensusCounter(motifs, regions);
+    if (track != null) {
+      Objects.requireNonNull(sample.tracks().get(track)).read(ContigLengths.ANY, regions::add);
+    }
+    var counter = new CensusCounter(motifs, regions, track == null);
     sample.readFasta(counter);
     return counter.counts;
   }
@@ -84,7 +90,7 @@ final class CensusCounter implements FastaSink {
   public void contig(String name, String header, long line) {
     regions = regionsByChrom.get(name);
     nextRegion = 0;
-    farthestEnd = 0;
+    farthestEnd = anywhere ? Long.MAX_VALUE : 0;
     position = 0;
     cleanBases = 0;
   }

@@ -79,7 +79,7 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   /** Reading one sample also makes the ancestor's text, which the motifs are drawn from. */
-  private static List<Integer> loadedSamples(Client client, Cohort cohort) throws IOException {
+  static List<Integer> loadedSamples(Client client, Cohort cohort) throws IOException {
     Map<Integer, String> bases = new TreeMap<>();
     client
         .query("SELECT sample, bases FROM samples")

@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Send censuses to a synthetic cohort at a fixed rate, and check the answers.",
-    subcommands = {BenchReportCommand.class, BenchPeersCommand.class})
+    subcommands = {BenchReportCommand.class, BenchCostsCommand.class, BenchPeersCommand.class})
 final class BenchCommand implements Callable<Integer> {
   private static final int WRONG_ANSWERS_SHOWN = 5;
 

@@ -39,8 +39,31 @@ public final class Motifs {
   /** Part of the Alu-like or the L1-like consensus. */
   public String repeat(SplittableRandom random) {
     RepeatFamilies families = ancestor(random).families;
-    byte[] consensus = random.nextBoolean() ? families.alu : families.l1;
-    return motif(consensus, random.nextInt(consensus.length - LENGTH + 1), random);
+    return part(random.nextBoolean() ? families.alu : families.l1, random);
+  }
+
+  public String alu(SplittableRandom random) {
+    return part(ancestor(random).families.alu, random);
+  }
+
+  public String l1(SplittableRandom random) {
+    return part(ancestor(random).families.l1, random);
+  }
+
+  /** Part of one copy of the satellite's unit. */
+  public String satellite(SplittableRandom random) {
+    return part(
+        ancestor(random).families.satellite(random.nextInt(1 << 20), LENGTH, random), random);
+  }
+
+  /** A unit of two or three letters, repeated. */
+  public static String microsatellite(SplittableRandom random) {
+    String unit = random(random).substring(0, random.nextInt(2, 4));
+    return unit.repeat(LENGTH / unit.length());
+  }
+
+  private static String part(byte[] text, SplittableRandom random) {
+    return motif(text, random.nextInt(text.length - LENGTH + 1), random);
   }
 
   /** The motif with up to so many letters changed. */
