@@ -32,6 +32,7 @@ import org.seqshard.ingest.build.OrderSender;
 import org.seqshard.ingest.build.SuffixBuilder;
 import org.seqshard.ingest.commit.Coordinator;
 import org.seqshard.ingest.export.Exports;
+import org.seqshard.ingest.purge.Migration;
 import org.seqshard.ingest.purge.Purge;
 import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.ingest.purge.Sweeper;
@@ -110,6 +111,7 @@ public final class Loads implements AutoCloseable {
             couriers);
     repeat(calls::cancelCallsToGoneNodes);
     repeat(turns::endAbandoned);
+    repeat(new Migration(tools, turns)::runIfDue);
     repeat(sites::clearEnded);
     repeat(uploads::expire);
     repeat(sweeper::followPurges);
@@ -176,6 +178,11 @@ public final class Loads implements AutoCloseable {
    */
   public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
     return new Purge(tools, turns).run(endPins, waitSeconds, sinceIndex.orElse(Long.MAX_VALUE));
+  }
+
+  /** Waits until any files of an earlier release have been rewritten. */
+  public void awaitMigration() {
+    new Migration(tools, turns).await();
   }
 
   public PurgeReport verifyPurge(int waitSeconds) {

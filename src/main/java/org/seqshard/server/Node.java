@@ -67,6 +67,7 @@ public final class Node implements Closeable {
   private final Sql sql = new Sql(Sql.Mode.CLUSTER);
   private final FileStore store;
   private final ClusterCatalog catalog;
+  private final Loads loads;
   private final Upkeep upkeep;
   private final HttpService http;
   private final WarmUp warmUp;
@@ -98,7 +99,7 @@ public final class Node implements Closeable {
     var shard = new ShardService(store);
     parts.register(shard::close);
     var copies = new FileCopy(addresses.name(), store, peers, catalog::isUp);
-    var loads = new Loads(catalog, peers, store, folder.resolve("uploads"), copies);
+    loads = new Loads(catalog, peers, store, folder.resolve("uploads"), copies);
     parts.register(loads::close);
     upkeep =
         new Upkeep(catalog, store, copies, loads.turns(), shard::busyNanos, InstantSource.system());
@@ -135,7 +136,8 @@ public final class Node implements Closeable {
                 new MonitorRoutes(catalog, () -> serving, meters).routes(),
                 new UpkeepRoutes(
                         new ClusterCheck(catalog, peers),
-                        new Backups(catalog, store, copies, loads.turns()))
+                        new Backups(catalog, store, copies, loads.turns()),
+                        loads::awaitMigration)
                     .routes(),
                 users.routes(),
                 List.of(greeter.route()),
@@ -170,8 +172,9 @@ public final class Node implements Closeable {
   }
 
   /**
-   * Returns once the node has caught up with the cluster and warmed up. Until then its HTTP port is
-   * shut, which sends clients on to other nodes; but a node that waits long opens it to say why.
+   * Returns once the node has caught up with the cluster, seen any migration end, and warmed up.
+   * Until then its HTTP port is shut, which sends clients on to other nodes; but a node that waits
+   * long opens it to say why.
    */
   public void join() {
     CompletableFuture.delayedExecutor(SHUT_WHILE_STARTING.toMillis(), MILLISECONDS)
@@ -180,6 +183,7 @@ public final class Node implements Closeable {
         CompletableFuture.runAsync(sql::warmUp, task -> Thread.ofPlatform().daemon().start(task));
     catalog.join();
     upkeep.start();
+    loads.awaitMigration();
     planned.join();
     warmUp.run();
     serving = true;

@@ -39,6 +39,7 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
   public Report run() {
     try (StateHold pin = catalog.pin()) {
       CatalogState state = pin.state();
+      state.requireMigrated();
       List<String> problems = new ArrayList<>(lackingCopies(state));
       List<String> silent = new ArrayList<>();
       long leftovers = 0;

@@ -111,7 +111,11 @@ public final class Upkeep implements AutoCloseable {
   }
 
   boolean rewrite() {
-    return surveyor.survey().map(rewrites::step).orElse(false);
+    return surveyor
+        .survey()
+        .filter(survey -> !survey.state().awaitsMigration())
+        .map(rewrites::step)
+        .orElse(false);
   }
 
   boolean tidy() {

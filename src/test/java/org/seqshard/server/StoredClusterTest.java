@@ -85,6 +85,7 @@ class StoredClusterTest {
         var client = new Client(List.of(setup.addresses().url()), TOKEN)) {
       node.join();
 
+      assertFalse(node.catalog().current().awaitsMigration());
       assertAnswers(client, "first", samples("version-1"));
       assertAnswers(client, "4", samples("version-4"));
       for (SampleInput sample : samples("version-4")) {

@@ -56,6 +56,12 @@ final class Builds {
     if (changesFiles || commit.getBuild() != 0) {
       finishBuild(draft, commit.getBuild());
     }
+    if (commit.getMigration()) {
+      draft.layout = Layout.of(List.of());
+      RangeChanges.create(draft, commit.getNewRangesList());
+      draft.startEpoch();
+      return;
+    }
     require(
         commit.getParentVersion() == draft.head.getVersion(),
         "The change builds on version %d, but the newest is %d.",

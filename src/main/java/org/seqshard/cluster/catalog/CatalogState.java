@@ -32,7 +32,9 @@ import org.seqshard.wire.VersionRecord;
  * so a Range, a list of ranges or a Dataset can key a cache by its identity.
  */
 public final class CatalogState {
-  private static final int FORMAT = 1;
+  /** Format 2 only adds to format 1, but release 0.1.0 would misread it, and so must refuse it. */
+  private static final int FORMAT = 2;
+
   private static final int DEFAULT_KEEP_VERSIONS = 10;
   private static final int CACHED_DATASETS = 3;
 
@@ -46,7 +48,8 @@ public final class CatalogState {
       ImmutableList<Range> all,
       List<Range> bins,
       List<Range> suffixes,
-      Supplier<Map<Integer, Range>> byId) {
+      Supplier<Map<Integer, Range>> byId,
+      boolean released) {
     static Layout of(List<Range> ordered) {
       var all = ImmutableList.copyOf(ordered);
       int bins = (int) all.stream().filter(r -> r.getKind() == RangeKind.BIN_RANGE).count();
@@ -54,7 +57,12 @@ public final class CatalogState {
           all,
           all.subList(0, bins),
           all.subList(bins, all.size()),
-          Suppliers.memoize(() -> Maps.uniqueIndex(all, Range::getId)));
+          Suppliers.memoize(() -> Maps.uniqueIndex(all, Range::getId)),
+          // A migration swaps all files at once, so one tells for all.
+          all.stream()
+              .flatMap(r -> r.getFilesList().stream())
+              .limit(1)
+              .anyMatch(file -> file.getFormat() == 0));
     }
   }
 
@@ -94,7 +102,7 @@ public final class CatalogState {
   }
 
   public static CatalogState of(CatalogImage image) {
-    if (image.getFormat() != FORMAT) {
+    if (image.getFormat() < 1 || image.getFormat() > FORMAT) {
       throw new SeqshardException(
           ErrorCode.BAD_INPUT,
           "The catalog has format %d, and this program reads format %d. Upgrade the node."
@@ -178,6 +186,20 @@ public final class CatalogState {
 
   public List<Range> ranges(RangeKind kind) {
     return kind == RangeKind.BIN_RANGE ? layout.bins() : layout.suffixes();
+  }
+
+  /** Whether the files are those of release 0.1.0, which nothing but a migration may read. */
+  public boolean awaitsMigration() {
+    return layout.released();
+  }
+
+  public void requireMigrated() {
+    if (awaitsMigration()) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "The files of an earlier release are being rewritten, which needs a live replica of"
+              + " every range. Try again when that is done.");
+    }
   }
 
   public Optional<Range> range(int id) {

@@ -39,7 +39,10 @@ public final class FileFormat {
   static final long MAGIC = 0x6472_6168_7371_6573L;
 
   /** The one format version that all kinds of file share. */
-  static final int VERSION = 3;
+  public static final int VERSION = 4;
+
+  /** What release 0.1.0 wrote. Such a file is copied and migrated, but answers no query. */
+  static final int RELEASED_VERSION = 3;
 
   static final int HEADER_BYTES = 64;
   static final int FOOTER_BYTES = 4;

@@ -78,6 +78,7 @@ public final class FileOutput implements AutoCloseable {
     return FileRef.newBuilder()
         .setName(file.publish())
         .setKind(kind)
+        .setFormat(FileFormat.VERSION)
         .setBytes(flushedBytes + FOOTER_BYTES)
         .build();
   }

@@ -120,6 +120,10 @@ public final class FileStore {
         || file.formatVersion() != FileFormat.VERSION) {
       verify(ref);
       file = opening(ref).scattered();
+      if (file.isReleasedFormat()) {
+        throw new SeqshardException(
+            ErrorCode.UNAVAILABLE, "File " + ref.getName() + " has not been migrated yet.");
+      }
     }
     return file;
   }
@@ -162,7 +166,7 @@ public final class FileStore {
       delete(ref.getName());
       throw new SeqshardException(ErrorCode.UNAVAILABLE, message);
     }
-    if (file.formatVersion() != FileFormat.VERSION) {
+    if (file.formatVersion() != FileFormat.VERSION && !file.isReleasedFormat()) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
           "File %s has format %d, and this program reads format %d. Use a release that reads it."

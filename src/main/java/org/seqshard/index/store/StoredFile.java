@@ -208,6 +208,11 @@ public final class StoredFile {
         : Optional.of("expected checksum %08x, found %08x".formatted(expected, actual));
   }
 
+  /** Whether release 0.1.0 wrote it, so that only {@code index.released} can read its body. */
+  public boolean isReleasedFormat() {
+    return formatVersion() == FileFormat.RELEASED_VERSION;
+  }
+
   int formatVersion() {
     return mapping.get(INT, 12);
   }

@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.InParallel;
 import org.seqshard.index.bins.BinRecords;
@@ -155,7 +156,9 @@ public final class BinBuilder {
   }
 
   private List<FileRef> rebuild(List<StoredFile> existing, long index, SuffixSorter sorter) {
-    var shown = new VisibleRecords(catalog.awaitIndex(index).dataset().samples());
+    CatalogState state = catalog.awaitIndex(index);
+    var shown =
+        new VisibleRecords(state.awaitsMigration() ? state.samples() : state.dataset().samples());
     List<FileRef> files =
         BinRangeFiles.rebuild(
             existing, shown.samples(), shown, shown.holders(), store, sorter::add);

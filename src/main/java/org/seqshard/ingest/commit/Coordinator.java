@@ -88,6 +88,7 @@ public final class Coordinator {
   }
 
   private Outcome build(long id, CatalogState parent) {
+    parent.requireMigrated();
     int generation = parent.nextGeneration();
     Revision revision = revise(parent, generation);
     if (revision.additions().isEmpty()) {

@@ -45,6 +45,7 @@ public final class StoredSample {
   private final NavigableMap<Long, Range> rangesByLow = new TreeMap<>();
 
   public StoredSample(Catalog catalog, Parts parts, CatalogState state, int sample) {
+    state.requireMigrated();
     this.catalog = catalog;
     this.parts = parts;
     this.sample = sample;

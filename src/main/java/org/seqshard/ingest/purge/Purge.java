@@ -45,6 +45,7 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
     try (BuildTurns.Turn turn = turns.take();
         StateHold pin = catalog.pin()) {
       CatalogState parent = pin.state();
+      parent.requireMigrated();
       if (parent.unpurgedSamples() == 0) {
         return List.of();
       }

@@ -69,6 +69,7 @@ public final class Gateway {
       Search search,
       Cancellation cancellation,
       DoubleConsumer charge) {
+    state.requireMigrated();
     Layout layout = layout(state);
     Scatter.Context context = context(layout, dataset, cancellation, MissingRanges::error);
     return new ClusterEngine(

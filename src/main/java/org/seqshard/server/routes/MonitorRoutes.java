@@ -32,6 +32,7 @@ public record MonitorRoutes(
   }
 
   private void ready(Exchange exchange) throws IOException {
+    catalog.current().requireMigrated();
     if (!serving.getAsBoolean()) {
       throw new SeqshardException(ErrorCode.UNAVAILABLE, "The node is starting or stopping.");
     }

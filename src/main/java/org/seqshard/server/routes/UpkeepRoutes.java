@@ -11,7 +11,7 @@ import org.seqshard.upkeep.Backups;
 import org.seqshard.upkeep.ClusterCheck;
 
 /** Check, backup and restore. */
-public record UpkeepRoutes(ClusterCheck check, Backups backups) {
+public record UpkeepRoutes(ClusterCheck check, Backups backups, Runnable awaitMigration) {
   /** Names the files that the client has already. */
   public record BackupRequest(@Nullable Set<String> have) {}
 
@@ -32,6 +32,8 @@ public record UpkeepRoutes(ClusterCheck check, Backups backups) {
   }
 
   private void restore(Exchange exchange) throws IOException {
-    exchange.sendJson(new Restored(backups.restore(exchange.bodyStream(Long.MAX_VALUE))));
+    long version = backups.restore(exchange.bodyStream(Long.MAX_VALUE));
+    awaitMigration.run();
+    exchange.sendJson(new Restored(version));
   }
 }

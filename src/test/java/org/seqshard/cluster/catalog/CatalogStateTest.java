@@ -267,7 +267,7 @@ class CatalogStateTest {
     var image = state().toImage();
     assertEquals(image, CatalogState.of(image).toImage());
     assertThrows(
-        SeqshardException.class, () -> CatalogState.of(image.toBuilder().setFormat(2).build()));
+        SeqshardException.class, () -> CatalogState.of(image.toBuilder().setFormat(3).build()));
   }
 
   private CatalogState state() {

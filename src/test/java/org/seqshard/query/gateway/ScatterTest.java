@@ -23,6 +23,7 @@ import org.seqshard.cluster.net.Security;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.FileFormat;
 import org.seqshard.query.gateway.FakeShard.Manner;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.FileRef;
@@ -159,7 +160,7 @@ class ScatterTest {
             .setId(id)
             .setLow(Bound.newBuilder().setKey(id))
             .setHigh(Bound.newBuilder().setKey(id + 1L))
-            .addFiles(FileRef.newBuilder().setName("file"))
+            .addFiles(FileRef.newBuilder().setName("file").setFormat(FileFormat.VERSION))
             .build();
     return new Route(
         range, id, Stream.of(replicas).map(m -> links.computeIfAbsent(m, this::start)).toList());
