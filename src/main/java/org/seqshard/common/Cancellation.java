@@ -5,11 +5,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells running work that nobody waits for it any more. Thread-safe. */
 public final class Cancellation {
-  private static final int STRETCH_CHECKS = 1 << 14;
-
   private final CompletableFuture<SeqshardException> reason = new CompletableFuture<>();
 
   private @Nullable Runnable everyStretch;
+  private int stretchChecks = 1;
   private int checks;
 
   /** Stops the work with this error. The first call wins. */
@@ -23,19 +22,18 @@ public final class Cancellation {
 
   /** Throws the reason if the work was cancelled. Cheap enough for each family or batch. */
   public void check() {
+    if (everyStretch != null && !reason.isDone() && ++checks >= stretchChecks) {
+      checks = 0;
+      everyStretch.run();
+    }
     if (reason.isDone()) {
       throw reason.join();
     }
-    if (everyStretch != null && ++checks % STRETCH_CHECKS == 0) {
-      everyStretch.run();
-    }
   }
 
-  /**
-   * Has work that one thread does run the action after each stretch of checks, which is about a
-   * millisecond of a loop over rows. The action may block or throw.
-   */
-  public void afterEachStretch(Runnable action) {
+  /** Has the work run the action after about so many checks. The action may block or throw. */
+  public void afterEachStretch(int checks, Runnable action) {
+    stretchChecks = checks;
     everyStretch = action;
   }
 

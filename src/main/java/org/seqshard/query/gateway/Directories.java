@@ -80,7 +80,7 @@ record Directories(Layout layout, Scatter.Context context) {
             .map(NeededRange::whole)
             .toList();
     return ScanRunner.rows(
-        RangeWork.of(ShardRequest.newBuilder().setLocate(work), needs, 0), context);
+        RangeWork.of(ShardRequest.newBuilder().setLocate(work), needs, 0), context, _ -> {});
   }
 
   private static long number(RowBatch batch, int column, int row) {

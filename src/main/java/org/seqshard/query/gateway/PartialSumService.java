@@ -49,7 +49,8 @@ final class PartialSumService extends RelayGrpc.RelayImplBase {
     }
     var errand = new RangeWork(request.toBuilder().clearRanges().build(), needs);
     var totals = new Totals(request.getScan().getScan());
-    try (RowSource rows = ScanRunner.rows(errand, gateway.direct(replies.cancellation()))) {
+    try (RowSource rows =
+        ScanRunner.rows(errand, gateway.direct(replies.cancellation()), replies::spent)) {
       for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
         totals.add(batch);
       }

@@ -1,12 +1,14 @@
 package org.seqshard.query.gateway;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.google.common.util.concurrent.AtomicDouble;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
@@ -35,7 +37,7 @@ final class ScanRunner {
   private static final double CANDIDATE_SAMPLE_NANOS = 0.1;
   private static final double REGION_NANOS = 20;
   private static final double LIST_NANOS = 200;
-  private static final double ROW_NANOS = 100;
+  private static final double ROW_NANOS = 1000;
 
   private final Layout layout;
   private final Dataset dataset;
@@ -105,10 +107,11 @@ final class ScanRunner {
 
   /** The candidates, sorted and distinct, unless there are so many that a scan is better. */
   private Optional<long[]> seek(SearchPlan plan) {
-    charge.accept(plan.seekNanos());
+    LongConsumer spent = prepaid(plan.seekNanos());
     var found = new LongArrayList();
     try (var scatter = new Scatter(plan.seek(), context)) {
       for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
+        spent.accept(reply.getSpentNanos());
         CandidateCodec.unpack(reply.getCandidates(), found);
         if (reply.getOverflow() || found.size() > plan.maxCandidates()) {
           return Optional.empty();
@@ -141,7 +144,7 @@ final class ScanRunner {
   }
 
   private RowSource read(Scan scan, boolean allText, List<NeededRange> needs, double cpuNanos) {
-    charge.accept(cpuNanos);
+    LongConsumer spent = prepaid(cpuNanos);
     boolean combine =
         scan.getMeasuresCount() > 0
             && scan.getOutputsList().stream().allMatch(key -> SMALL_KEYS.contains(key.getField()));
@@ -151,22 +154,39 @@ final class ScanRunner {
       // Once rows have gone to the client, a missing range can only break the transfer.
       Scatter.rollCall(needs.stream().map(NeededRange::route).toList(), context);
     }
-    RowSource rows = rows(errand, context);
+    RowSource rows = rows(errand, context, spent);
     return combine ? rows : rows.map(this::charged);
   }
 
+  /** Charges a step's estimate now, and later what the shards report beyond it. */
+  private LongConsumer prepaid(double estimateNanos) {
+    charge.accept(estimateNanos);
+    var credit = new AtomicDouble(estimateNanos);
+    return nanos -> {
+      if (credit.addAndGet(-(double) nanos) < 0) {
+        charge.accept(-credit.getAndSet(0));
+      }
+    };
+  }
+
+  /** Virtual threads are not preempted, so one that always finds a batch waiting must give way. */
+  @SuppressWarnings("ThreadPriorityCheck")
   private RowBatch charged(RowBatch batch) {
     charge.accept(ROW_NANOS * batch.rows());
+    Thread.yield();
     return batch;
   }
 
-  static RowSource rows(RangeWork errand, Scatter.Context context) {
+  /** The consumer is told of the CPU nanoseconds that long calls report. */
+  static RowSource rows(RangeWork errand, Scatter.Context context, LongConsumer spent) {
     var scatter = new Scatter(errand, context);
     return new RowSource() {
       @Override
       public @Nullable RowBatch next() {
         for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
-          if (reply.getRows().getRows() > 0) {
+          if (reply.getSpentNanos() > 0) {
+            spent.accept(reply.getSpentNanos());
+          } else if (reply.getRows().getRows() > 0) {
             return RowCodec.unpack(reply.getRows());
           }
         }

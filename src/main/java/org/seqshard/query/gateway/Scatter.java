@@ -78,7 +78,7 @@ final class Scatter implements AutoCloseable {
     this.firstCalls = calls.size();
   }
 
-  /** The next reply that adds to the answer; null once every range is ticked off. */
+  /** The next reply that adds to the answer or to its cost; null once every range is ticked off. */
   @Nullable ShardReply next() {
     while (!open.isEmpty()) {
       context.cancellation.check();
@@ -89,7 +89,7 @@ final class Scatter implements AutoCloseable {
           if (errand.streams() && reply.hasRows()) {
             call.readOn();
           }
-          if (take(call, reply)) {
+          if (reply.getSpentNanos() > 0 || take(call, reply)) {
             return reply;
           }
         }

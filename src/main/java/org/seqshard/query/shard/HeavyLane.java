@@ -1,48 +1,54 @@
 package org.seqshard.query.shard;
 
-import java.util.List;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
+import org.seqshard.common.Cancellation;
 
 /**
- * Runs long work on one thread a core, a range at a time. A request goes to the back of the queue
- * after each range, so requests take turns, and light work meets at most one of them on a core.
+ * The turns at which heavy work runs, one a core, so that light work meets at most one piece of it
+ * there. The lowest rank goes first. Thread-safe.
  */
-final class HeavyLane implements AutoCloseable {
-  private final int cores = Runtime.getRuntime().availableProcessors();
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(cores, Thread.ofPlatform().daemon().name("heavy-", 0).factory());
+final class HeavyLane {
+  private record Waiter(long rank, CompletableFuture<Boolean> served) {}
 
-  /** Returns once the work is done for every target, or throws its first failure. */
-  void runEach(List<Target> targets, Consumer<Target> work) {
-    Queue<Target> left = new ConcurrentLinkedQueue<>(targets);
-    var chains = new CompletableFuture<?>[Math.min(cores, targets.size())];
-    for (int i = 0; i < chains.length; i++) {
-      chains[i] = chain(left, work);
-    }
-    try {
-      CompletableFuture.allOf(chains).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+  private final Queue<Waiter> waiting = new PriorityQueue<>(Comparator.comparingLong(Waiter::rank));
+  private int free;
+
+  HeavyLane(int turns) {
+    this.free = turns;
   }
 
-  private CompletableFuture<Void> chain(Queue<Target> left, Consumer<Target> work) {
-    Target next = left.poll();
-    return next == null
-        ? CompletableFuture.completedFuture(null)
-        : CompletableFuture.runAsync(() -> work.accept(next), threads)
-            .thenCompose(_ -> chain(left, work));
+  synchronized int freeTurns() {
+    return free;
   }
 
-  /** Queued work still runs, and ends at once because its calls were cancelled. */
-  @Override
-  public void close() {
-    threads.shutdown();
+  synchronized boolean hasWaiterBefore(long rank) {
+    Waiter first = waiting.peek();
+    return first != null && first.rank < rank;
+  }
+
+  /** Waits for a turn, which the caller must {@link #leave}. False if it is cancelled first. */
+  boolean enter(long rank, Cancellation cancellation) {
+    var waiter = new Waiter(rank, new CompletableFuture<>());
+    synchronized (this) {
+      if (free > 0) {
+        free--;
+        return true;
+      }
+      waiting.add(waiter);
+    }
+    cancellation.onCancel(() -> waiter.served.complete(false));
+    return waiter.served.join();
+  }
+
+  synchronized void leave() {
+    for (Waiter next = waiting.poll(); next != null; next = waiting.poll()) {
+      if (next.served.complete(true)) {
+        return;
+      }
+    }
+    free++;
   }
 }

@@ -69,10 +69,18 @@ public final class Replies {
   /** Sends a reply that is not the last. One with rows waits for room first. */
   public void send(ShardReply reply) {
     if (reply.hasRows()) {
-      room.acquireUninterruptibly();
+      if (!room.tryAcquire()) {
+        Effort.standAside();
+        room.acquireUninterruptibly();
+      }
       cancellation.check();
     }
     out.accept(answer().setReply(reply).build());
+  }
+
+  /** Tells the gateway that the call has taken this much more CPU time. */
+  public void spent(long nanos) {
+    send(ShardReply.newBuilder().setSpentNanos(nanos).build());
   }
 
   void makeRoom() {

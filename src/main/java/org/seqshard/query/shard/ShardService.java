@@ -3,16 +3,24 @@ package org.seqshard.query.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.stub.StreamObserver;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.MemoryBudget;
@@ -28,17 +36,22 @@ import org.seqshard.wire.ShardRequest;
 /** Answers gateways from this node's files. */
 public final class ShardService extends ShardGrpc.ShardImplBase implements AutoCloseable {
   /** Requests past this are refused, and their gateways try another replica. */
-  private static final int MAX_REQUESTS = 256;
+  private static final int MAX_REQUESTS = 384;
 
-  /** A request expected to take longer than this takes turns with others like it. */
+  /** A request that has taken longer than this takes turns with others like it. */
   public static final long HEAVY_NANOS = 4_000_000;
 
-  /** A listing keeps its thread while its client stalls, so listings may take only half of them. */
-  private final Semaphore streams = new Semaphore(MAX_REQUESTS / 2);
+  /** A listing keeps its thread while its client stalls, so listings may take only a third. */
+  private final Semaphore streams = new Semaphore(MAX_REQUESTS / 3);
+
+  /** Other long calls keep theirs while they wait for a turn, and may take another third. */
+  private final Semaphore longCalls = new Semaphore(MAX_REQUESTS / 3);
 
   private final OpenRanges ranges;
   private final MemoryBudget memory;
-  private final HeavyLane heavyLane = new HeavyLane();
+  private final HeavyLane heavyLane = new HeavyLane(Runtime.getRuntime().availableProcessors());
+  private final ExecutorService helpers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("heavy-", 0).factory());
   private final Map<Integer, LongAdder> busyNanos = new ConcurrentHashMap<>();
 
   /** Platform threads, which the system preempts: a long read cannot hold up a short one. */
@@ -105,27 +118,51 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           ErrorCode.OVERLOADED, "Too many listings are running. Try again soon.");
     }
     try {
-      for (Target target : targets) {
-        var parts = new PartStream(target, ranges, replies);
-        WorkMemory.run(memory, () -> scanner.scan(List.of(target), parts));
-        parts.finish();
-      }
+      new Effort(heavyLane, replies.cancellation(), replies::spent)
+          .run(
+              () -> {
+                for (Target target : targets) {
+                  var parts = new PartStream(target, ranges, replies);
+                  WorkMemory.run(memory, () -> scanner.scan(List.of(target), parts));
+                  parts.finish();
+                }
+              });
     } finally {
       streams.release();
     }
   }
 
   private ShardReply.Builder answer(ShardRequest request, List<Target> targets, Replies replies) {
+    var isLong = new AtomicBoolean();
+    LongConsumer report =
+        nanos -> {
+          if (!isLong.get() && !longCalls.tryAcquire()) {
+            throw new SeqshardException(
+                ErrorCode.OVERLOADED, "Too many long queries are running. Try again soon.");
+          }
+          isLong.set(true);
+          replies.spent(nanos);
+        };
+    try {
+      return answer(
+          request, targets, replies, new Effort(heavyLane, replies.cancellation(), report));
+    } finally {
+      longCalls.release(isLong.get() ? 1 : 0);
+    }
+  }
+
+  private ShardReply.Builder answer(
+      ShardRequest request, List<Target> targets, Replies replies, Effort effort) {
     return switch (request.getWorkCase()) {
       case SEEK -> {
         var seeker = new Seeker(request.getSeek(), targets.size(), replies.cancellation());
-        run(request, targets, seeker::seek);
+        run(request, targets, effort, seeker::seek);
         yield seeker.answer();
       }
       case SCAN -> {
         var scanner = new BinScanner(request.getScan(), replies.cancellation());
         var totals = new Totals(request.getScan().getScan());
-        run(request, targets, some -> scanner.scan(some, totals::add));
+        run(request, targets, effort, some -> scanner.scan(some, totals::add));
         yield totals.answer();
       }
       case LOCATE ->
@@ -135,11 +172,29 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     };
   }
 
-  private void run(ShardRequest request, List<Target> targets, Consumer<List<Target>> work) {
-    if (request.getRangeNanos() * targets.size() > HEAVY_NANOS) {
-      heavyLane.runEach(targets, target -> timed(List.of(target), work));
-    } else {
-      timed(targets, work);
+  /**
+   * Work that is expected to be heavy is shared, a range at a time, with the cores that are free.
+   */
+  private void run(
+      ShardRequest request, List<Target> targets, Effort effort, Consumer<List<Target>> work) {
+    int sharers = Math.min(heavyLane.freeTurns(), targets.size());
+    if (request.getRangeNanos() * targets.size() <= HEAVY_NANOS || sharers <= 1) {
+      effort.run(() -> timed(targets, work));
+      return;
+    }
+    Queue<Target> left = new ConcurrentLinkedQueue<>(targets);
+    Runnable share =
+        () -> {
+          for (Target next = left.poll(); next != null; next = left.poll()) {
+            timed(List.of(next), work);
+          }
+        };
+    var shares = new CompletableFuture<?>[sharers];
+    Arrays.setAll(shares, _ -> CompletableFuture.runAsync(() -> effort.run(share), helpers));
+    try {
+      CompletableFuture.allOf(shares).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 
@@ -155,6 +210,6 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   @Override
   public void close() {
     threads.shutdown();
-    heavyLane.close();
+    helpers.shutdown();
   }
 }

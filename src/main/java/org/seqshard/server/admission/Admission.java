@@ -23,6 +23,9 @@ public final class Admission {
   /** Above a census with 10 million hits, which is ordinary traffic. */
   private static final double HEAVY_NANOS = 250e6;
 
+  /** About a millisecond of a loop over rows. */
+  private static final int STRETCH_CHECKS = 1 << 14;
+
   /** Some 250,000 rows through the SQL operators, which unlike a scan all run on this node. */
   private static final int LIGHT_STRETCHES = 16;
 
@@ -45,7 +48,7 @@ public final class Admission {
     light.enter(user, cancellation);
     var ticket = new Ticket(lastId.incrementAndGet(), user, cancellation);
     tickets.put(ticket.id, ticket);
-    cancellation.afterEachStretch(ticket::takeTurns);
+    cancellation.afterEachStretch(STRETCH_CHECKS, ticket::takeTurns);
     return ticket;
   }
 

@@ -102,6 +102,9 @@ final class ShardRequests {
             new StreamObserver<>() {
               @Override
               public void onNext(ShardAnswer answer) {
+                if (answer.getReply().getSpentNanos() > 0) {
+                  return;
+                }
                 answers.add(answer);
                 if (answer.getEnd()) {
                   ended.complete(answers);

@@ -197,7 +197,8 @@ class PlannerTest {
           """)
   void workBetweenTwoRowsIsCounted(String query) {
     var cancellation = new Cancellation();
-    cancellation.afterEachStretch(() -> cancellation.cancel(ErrorCode.CANCELLED, "A stretch."));
+    cancellation.afterEachStretch(
+        1 << 14, () -> cancellation.cancel(ErrorCode.CANCELLED, "A stretch."));
 
     SeqshardException error =
         assertThrows(

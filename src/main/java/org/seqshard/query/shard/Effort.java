@@ -1,0 +1,112 @@
+package org.seqshard.query.shard;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.seqshard.common.Cancellation;
+
+/**
+ * The CPU time that one call has taken, measured at its checks for cancellation. Past {@link
+ * ShardService#HEAVY_NANOS} it runs only in the heavy lane. There the call that has had least goes
+ * first, until calls are long: those run in order of arrival, so that some of them end.
+ * Thread-safe.
+ */
+final class Effort {
+  /**
+   * A call that has taken this much is long, and its gateway hears of each further such stretch.
+   */
+  static final long LONG_NANOS = 16 * ShardService.HEAVY_NANOS;
+
+  /** A long call goes to the back after this much, so that none holds up the others for good. */
+  private static final long LONG_TURN_NANOS = SECONDS.toNanos(2);
+
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(1);
+  private static final int ARRIVAL_BITS = 56;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final AtomicLong ARRIVALS = new AtomicLong();
+  private static final ScopedValue<Stint> STINT = ScopedValue.newInstance();
+
+  private final HeavyLane lane;
+  private final Cancellation cancellation;
+  private final LongConsumer report;
+  private long spentNanos;
+  private long reportedNanos;
+  private long arrival;
+
+  /** The consumer is told the nanoseconds of each long stretch. It may throw. */
+  Effort(HeavyLane lane, Cancellation cancellation, LongConsumer report) {
+    this.lane = lane;
+    this.cancellation = cancellation;
+    this.report = report;
+    cancellation.afterEachStretch(1, Effort::look);
+  }
+
+  /** Does a part of the call's work on this thread. */
+  void run(Runnable work) {
+    var stint = new Stint();
+    try {
+      ScopedValue.where(STINT, stint).run(work);
+    } finally {
+      stint.leave();
+    }
+  }
+
+  /** To be called before a wait. The next check takes a turn again. */
+  static void standAside() {
+    if (STINT.isBound()) {
+      STINT.get().leave();
+    }
+  }
+
+  private static void look() {
+    if (STINT.isBound()) {
+      STINT.get().look();
+    }
+  }
+
+  /** Adds to the time, and returns the call's rank in the lane, or 0 while it is light. */
+  private synchronized long spend(long nanos) {
+    if (arrival == 0 || (spentNanos + nanos) / LONG_TURN_NANOS > spentNanos / LONG_TURN_NANOS) {
+      arrival = ARRIVALS.incrementAndGet();
+    }
+    spentNanos += nanos;
+    if (spentNanos - reportedNanos >= LONG_NANOS) {
+      report.accept(spentNanos - reportedNanos);
+      reportedNanos = spentNanos;
+    }
+    long level = Long.highestOneBit(Math.min(spentNanos, LONG_NANOS) / ShardService.HEAVY_NANOS);
+    return level == 0 ? 0 : level << ARRIVAL_BITS | arrival;
+  }
+
+  /** One thread's share. The CPU clock is dear, so a short one never reads it. */
+  private final class Stint {
+    private long nextLookNanos = System.nanoTime() + LOOK_NANOS;
+    private long cpuNanos = -1;
+    private boolean hasTurn;
+
+    void look() {
+      if (System.nanoTime() - nextLookNanos < 0) {
+        return;
+      }
+      long cpu = THREADS.getCurrentThreadCpuTime();
+      long rank = spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos);
+      cpuNanos = cpu;
+      if (rank > 0 && (!hasTurn || lane.hasWaiterBefore(rank))) {
+        leave();
+        hasTurn = lane.enter(rank, cancellation);
+      }
+      nextLookNanos = System.nanoTime() + LOOK_NANOS;
+    }
+
+    void leave() {
+      if (hasTurn) {
+        hasTurn = false;
+        lane.leave();
+      }
+    }
+  }
+}
