@@ -129,6 +129,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     files.forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), build));
     return NewRange.newBuilder()
         .setKind(range.getKind())
+        .setSection(range.getSection())
         .setGroup(range.getGroup())
         .setLow(range.getLow())
         .setHigh(range.getHigh())

@@ -78,6 +78,7 @@ final class Builds {
       draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + losses);
       LateChanges.outdatePurges(draft);
     }
+    RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
     RangeChanges.addFiles(draft, commit.getAdditionsList());
     RangeChanges.create(draft, commit.getNewRangesList());
     publish(draft, version, records, millis);

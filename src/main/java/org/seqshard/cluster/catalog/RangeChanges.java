@@ -18,7 +18,9 @@ import org.seqshard.wire.Holder;
 import org.seqshard.wire.NewRange;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeFiles;
+import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.ReplaceFiles;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.SplitRange;
 
 /** Changes to ranges. All keep the rule that a replica has every file of its range. */
@@ -50,6 +52,15 @@ final class RangeChanges {
     draft.putRange(withFiles(draft, range, kept, replace.getAdded()));
   }
 
+  static void dropSections(Draft draft, List<Section> sections) {
+    if (!sections.isEmpty()) {
+      List<Range> ranges = new ArrayList<>(draft.layout.all());
+      ranges.removeIf(
+          r -> r.getKind() == RangeKind.SUFFIX_RANGE && sections.contains(r.getSection()));
+      draft.layout = Layout.of(ranges);
+    }
+  }
+
   static void create(Draft draft, List<NewRange> created) {
     List<Range> ranges = new ArrayList<>(draft.layout.all());
     for (NewRange range : created) {
@@ -59,6 +70,7 @@ final class RangeChanges {
           Range.newBuilder()
               .setId(id)
               .setKind(range.getKind())
+              .setSection(range.getSection())
               .setGroup(range.getGroup())
               .setLow(range.getLow())
               .setHigh(range.getHigh())
@@ -90,7 +102,12 @@ final class RangeChanges {
     draft.layout =
         Layout.of(draft.layout.all().stream().filter(r -> r.getId() != range.getId()).toList());
     create(
-        draft, parts.stream().map(p -> p.toBuilder().setGroup(range.getGroup()).build()).toList());
+        draft,
+        parts.stream()
+            .map(
+                p ->
+                    p.toBuilder().setGroup(range.getGroup()).setSection(range.getSection()).build())
+            .toList());
   }
 
   static void addReplica(Draft draft, AddReplica add) {
@@ -166,7 +183,10 @@ final class RangeChanges {
   private static void requireTiling(List<Range> ordered) {
     for (int i = 0; i < ordered.size(); i++) {
       Range range = ordered.get(i);
-      boolean first = i == 0 || ordered.get(i - 1).getKind() != range.getKind();
+      boolean first =
+          i == 0
+              || ordered.get(i - 1).getKind() != range.getKind()
+              || !ordered.get(i - 1).getSection().equals(range.getSection());
       require(
           BOUND_ORDER.compare(range.getLow(), range.getHigh()) < 0
               && (first || ordered.get(i - 1).getHigh().equals(range.getLow())),

@@ -2,12 +2,17 @@ package org.seqshard.cluster.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import com.google.common.hash.Hashing;
 import java.util.Comparator;
 import java.util.List;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Section;
 
 /** How ranges are ordered and how their content is told apart. */
 public final class Ranges {
@@ -17,12 +22,22 @@ public final class Ranges {
           .thenComparing(Bound::getTie, Long::compareUnsigned);
 
   static final Comparator<Range> ORDER =
-      Comparator.comparing(Range::getKind).thenComparing(Range::getLow, BOUND_ORDER);
+      Comparator.comparing(Range::getKind)
+          .thenComparing(range -> range.getSection().getTrack())
+          .thenComparing(range -> range.getSection().getText())
+          .thenComparing(Range::getLow, BOUND_ORDER);
 
   private Ranges() {}
 
   public static long bytes(Range range) {
     return range.getFilesList().stream().mapToLong(FileRef::getBytes).sum();
+  }
+
+  /** The suffix ranges among these, in their order. */
+  public static ImmutableListMultimap<Section, Range> bySection(List<Range> ranges) {
+    return Multimaps.index(
+        Iterables.filter(ranges, range -> range.getKind() == RangeKind.SUFFIX_RANGE),
+        Range::getSection);
   }
 
   /** Stands for a set of files, whatever their order. Never 0. */
