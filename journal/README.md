@@ -36,6 +36,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [scatter](scatter.md) | asking the shards, and hedging |
 | [admission](admission.md) | which queries run, wait or are refused |
 | [reading-and-writing-files](reading-and-writing-files.md) | parsers and output formats |
+| [ambiguous-files](ambiguous-files.md) | files that were misread in silence |
 
 ## The cluster
 

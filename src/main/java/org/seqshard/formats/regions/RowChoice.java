@@ -16,7 +16,7 @@ final class RowChoice {
   private static final int MOST_TRANSCRIPTS = 1 << 18;
 
   /** Ensembl's GFF3 tells apart what its GTF calls genes. */
-  private static final Pattern GENE = Pattern.compile("(.*_)?(pseudo)?gene");
+  private static final Pattern GENE = Pattern.compile("(.*_)?gene");
 
   private static final Pattern PIECE = Pattern.compile("(?i)CDS|exon|intron|.*UTR|.*_codon");
 
