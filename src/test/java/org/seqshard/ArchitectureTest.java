@@ -84,7 +84,7 @@ class ArchitectureTest {
     noClasses()
         .that()
         .haveNameNotMatching(
-            ".*index\\.(text\\.(Part|Prefetch)|suffix\\.(Lines|Run)|regions\\.(Block|BlockCursor|Pool))")
+            ".*index\\.(text\\.(Part|Prefetch)|suffix\\.(Lines|Run)|regions\\.(Block|Pool)|sections\\.BlockCursor|marks\\.MarkBlock)")
         .should()
         .callMethod(StoredFile.class, "unchecked")
         .check(SOURCE);

@@ -15,15 +15,16 @@ import org.seqshard.index.dna.BinText;
  *
  * <pre>
  * int    the length of this record
- * int    key, ordinal, 1 if flipped, the bytes of the chrom's name, the number of gap ends
+ * int    key, ordinal, 1 if flipped, the bytes of the chrom's name, the number of gap ends,
+ *        the bytes of the spelling
  * long   the chrom's length, start, end
- * bytes  the chrom's name
+ * bytes  the chrom's name, and the spelling
  * ints   the gaps, and
  * longs  the bases, both as in {@link BinText}
  * </pre>
  */
 public final class BinRecords {
-  private static final int HEAD_BYTES = 6 * Integer.BYTES + 3 * Long.BYTES;
+  private static final int HEAD_BYTES = 7 * Integer.BYTES + 3 * Long.BYTES;
 
   private final MemorySegment records;
   private long at;
@@ -37,11 +38,20 @@ public final class BinRecords {
     byte[] chrom = bin.chrom().getBytes(UTF_8);
     int[] gaps = text.gaps();
     int words = Bases.words(text.length());
-    int bytes = HEAD_BYTES + chrom.length + gaps.length * Integer.BYTES + words * Long.BYTES;
+    int bytes =
+        HEAD_BYTES
+            + chrom.length
+            + text.spelling().length
+            + gaps.length * Integer.BYTES
+            + words * Long.BYTES;
     ByteBuffer out = ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
     out.putInt(bytes).putInt(bin.key()).putInt(bin.ordinal()).putInt(bin.flipped() ? 1 : 0);
-    out.putInt(chrom.length).putInt(gaps.length);
-    out.putLong(bin.chromLength()).putLong(bin.start()).putLong(bin.end()).put(chrom);
+    out.putInt(chrom.length).putInt(gaps.length).putInt(text.spelling().length);
+    out.putLong(bin.chromLength())
+        .putLong(bin.start())
+        .putLong(bin.end())
+        .put(chrom)
+        .put(text.spelling());
     for (int gapEnd : gaps) {
       out.putInt(gapEnd);
     }
@@ -65,16 +75,17 @@ public final class BinRecords {
     boolean flipped = in.getInt() == 1;
     byte[] chrom = new byte[in.getInt()];
     int[] gaps = new int[in.getInt()];
+    byte[] spelling = new byte[in.getInt()];
     long chromLength = in.getLong();
     long start = in.getLong();
     long end = in.getLong();
-    in.get(chrom);
+    in.get(chrom).get(spelling);
     for (int i = 0; i < gaps.length; i++) {
       gaps[i] = in.getInt();
     }
     long[] bases = new long[in.remaining() / Long.BYTES];
     in.asLongBuffer().get(bases);
     var bin = new Bin(key, ordinal, new String(chrom, UTF_8), chromLength, start, end, flipped);
-    return new BinText(bin, bases, gaps);
+    return new BinText(bin, bases, gaps, spelling);
   }
 }

@@ -21,7 +21,7 @@ import org.seqshard.index.spill.ByteWriter;
  *   number  its length
  *   number  twice a bin's key, plus one if it is flipped, and
  *   number  the bin's length; this pair at least once, and until the lengths add up
- * spelling  see {@link Spelling}
+ * spelling  of the whole genome, if format 3 stored it; else each bin has its own {@link Spelling}
  * </pre>
  */
 public final class Directory {

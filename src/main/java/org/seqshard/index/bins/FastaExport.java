@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
@@ -19,6 +20,7 @@ public final class FastaExport {
   public static void write(Directory directory, Iterator<BinText> texts, OutputStream out)
       throws IOException {
     var spelling = new Spelling.Reader(directory.spelling());
+    boolean spelledByBins = directory.spelling().byteSize() == 0;
     for (Directory.Contig contig : directory.contigs()) {
       out.write((">" + directory.header(contig) + "\n").getBytes(UTF_8));
       for (Bin bin : contig.bins()) {
@@ -26,7 +28,10 @@ public final class FastaExport {
         if (!text.bin().equals(bin)) {
           throw new IllegalStateException("expected " + bin + ", got " + text.bin());
         }
-        write(text, spelling, out);
+        write(
+            text,
+            spelledByBins ? new Spelling.Reader(MemorySegment.ofArray(text.spelling())) : spelling,
+            out);
       }
       if (contig.length() % LINE_LETTERS != 0) {
         out.write('\n');

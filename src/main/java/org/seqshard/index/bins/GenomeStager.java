@@ -80,15 +80,17 @@ public final class GenomeStager {
       }
     }
     List<Bin> bins = directory.bins().stream().sorted(Comparator.comparingInt(Bin::key)).toList();
+    var spellings = new SpellingCutter(genome.spelling(), genome.length());
     long[] offsets = new long[bins.size() + 1];
     try (FileOutput out = store.create(FileKind.STAGED_GENOME)) {
       for (int i = 0; i < bins.size(); i++) {
         Bin bin = bins.get(i);
-        out.write(BinRecords.encode(text(genome, bin, contigStarts[bin.ordinal()])));
+        long contigStart = contigStarts[bin.ordinal()];
+        byte[] spelling = spellings.of(contigStart + bin.start(), contigStart + bin.end());
+        out.write(BinRecords.encode(text(genome, bin, contigStart).spelled(spelling)));
         offsets[i + 1] = out.position();
       }
       out.write(table);
-      out.write(genome.spelling());
       for (int i = 0; i <= bins.size(); i++) {
         out.writeLong(i < bins.size() ? bins.get(i).key() : Candidate.KEYS);
         out.writeLong(offsets[i]);

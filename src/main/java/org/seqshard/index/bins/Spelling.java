@@ -8,9 +8,9 @@ import org.seqshard.index.spill.Spill;
 /**
  * What two bits a base leave out: case, U for T, and the letters that are no base.
  *
- * <p>Every position of a genome, counted across its contigs, has a <i>style</i>. For a base, that
- * is how T would be written there (T, t, U or u); for any other letter it is the letter. A spelling
- * lists the changes from an initial T:
+ * <p>Every position of a bin, or of a genome counted across its contigs, has a <i>style</i>. For a
+ * base, that is how T would be written there (T, t, U or u); for any other letter it is the letter.
+ * A spelling lists the changes from an initial T:
  *
  * <pre>
  * varint  twice the distance from the last change, plus one unless only the case changes
@@ -39,30 +39,66 @@ final class Spelling {
     }
 
     void change(long position, int style) {
-      boolean onlyCase = (style ^ lastStyle) == LOWER_CASE;
-      change.clear().number((position - lastChange) << 1 | (onlyCase ? 0 : 1));
-      out.write((onlyCase ? change : change.number(style)).segment());
+      out.write(write(change.clear(), position - lastChange, lastStyle, style).segment());
       lastChange = position;
       lastStyle = style;
     }
   }
 
-  /** Spells a genome's bases from its first position on. */
+  static ByteWriter write(ByteWriter out, long distance, int lastStyle, int style) {
+    boolean onlyCase = (style ^ lastStyle) == LOWER_CASE;
+    out.number(distance << 1 | (onlyCase ? 0 : 1));
+    return onlyCase ? out : out.number(style);
+  }
+
+  /** Stands between two changes. After the last, the next position is beyond any genome. */
+  static final class Changes {
+    private final ByteReader in;
+
+    /** Of the next change's bytes. */
+    long offset;
+
+    long position;
+    int style;
+    long nextPosition;
+    int nextStyle;
+
+    Changes(MemorySegment spelling, long offset, long position, int style) {
+      this.in = new ByteReader(spelling, offset);
+      this.nextPosition = position;
+      this.nextStyle = style;
+      advance();
+    }
+
+    void advance() {
+      offset = in.position();
+      position = nextPosition;
+      style = nextStyle;
+      if (in.hasMore()) {
+        long code = in.number();
+        nextPosition += code >>> 1;
+        nextStyle = (code & 1) == 0 ? style ^ LOWER_CASE : in.smallNumber();
+      } else {
+        nextPosition = Long.MAX_VALUE;
+      }
+    }
+  }
+
+  /** Spells bases from the first position on. */
   static final class Reader {
-    private final ByteReader changes;
+    private final Changes changes;
     private final byte[] letters = new byte[4];
     private long position;
-    private long nextChange;
-    private int nextStyle = FIRST_STYLE;
 
-    Reader(MemorySegment changes) {
-      this.changes = new ByteReader(changes, 0);
+    Reader(MemorySegment spelling) {
+      this.changes = new Changes(spelling, 0, 0, FIRST_STYLE);
+      adopt(FIRST_STYLE);
     }
 
     byte next(int base) {
-      while (position == nextChange) {
-        adopt(nextStyle);
-        readChange();
+      while (position == changes.nextPosition) {
+        changes.advance();
+        adopt(changes.style);
       }
       position++;
       return letters[base];
@@ -73,16 +109,6 @@ final class Spelling {
         letters[base] = (byte) (isBases(style) ? "ACG".charAt(base) | (style & LOWER_CASE) : style);
       }
       letters[3] = (byte) style;
-    }
-
-    private void readChange() {
-      if (!changes.hasMore()) {
-        nextChange = Long.MAX_VALUE;
-        return;
-      }
-      long code = changes.number();
-      nextChange += code >>> 1;
-      nextStyle = (code & 1) == 0 ? nextStyle ^ LOWER_CASE : changes.smallNumber();
     }
   }
 }

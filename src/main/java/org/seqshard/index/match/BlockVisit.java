@@ -16,20 +16,17 @@ final class BlockVisit {
   final SpanTable core;
 
   private final long[] samples;
-  private final long[] outliers;
   private long @Nullable [] selected;
-  private long @Nullable [] outlying;
   private boolean fetchedRoster;
   private boolean fetchedHeaders;
   private boolean fetchedPositions;
 
-  /** The selected samples and the family's outliers are bitmaps of ids. */
-  BlockVisit(int key, Block block, long[] samples, long[] outliers) {
+  /** The selected samples are a bitmap of ids. */
+  BlockVisit(int key, Block block, long[] samples) {
     this.key = key;
     this.block = block;
     this.core = block.core();
     this.samples = samples;
-    this.outliers = outliers;
   }
 
   void fetchRoster(Prefetch prefetch) {
@@ -67,18 +64,13 @@ final class BlockVisit {
     return left != 0;
   }
 
-  /** Moves the outliers among some lanes to another bitmap, and says whether there were any. */
-  boolean takeOutliers(long[] lanes, long[] taken) {
-    if (outlying == null) {
-      outlying = block.roster().lanesOf(outliers);
-    }
-    long any = 0;
+  /** Those of some lanes whose samples are in a bitmap of ids. */
+  long[] among(long[] lanes, long[] ids) {
+    long[] kept = block.roster().lanesOf(ids);
     for (int word = 0; word < core.words(); word++) {
-      taken[word] = lanes[word] & outlying[word];
-      lanes[word] ^= taken[word];
-      any |= taken[word];
+      kept[word] &= lanes[word];
     }
-    return any != 0;
+    return kept;
   }
 
   /** Copies those of the lanes that are flipped, or that are not, and says whether any are. */

@@ -14,11 +14,8 @@ final class DictionaryHit {
   final long[] text;
 
   final int mismatches;
-  Verdict onPlus = Verdict.MAYBE;
-  Verdict onMinus = Verdict.MAYBE;
-
-  /** Whether the verdicts leave out the family's outliers, who must be tested one by one. */
-  boolean sparesOutliers;
+  Verdict onPlus = Verdict.NO;
+  Verdict onMinus = Verdict.NO;
 
   private @Nullable String sequence;
 
@@ -29,8 +26,9 @@ final class DictionaryHit {
     this.mismatches = mismatches;
   }
 
-  DictionaryHit withoutVerdicts() {
-    return new DictionaryHit(matcher, offset, text, mismatches);
+  void judge(FamilyVerdicts verdicts) {
+    onPlus = verdicts.judge(offset, matcher.pattern(), mismatches, Strand.PLUS);
+    onMinus = verdicts.judge(offset, matcher.pattern(), mismatches, Strand.MINUS);
   }
 
   boolean isRuledOut() {

@@ -7,8 +7,8 @@ import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.marks.Marks;
 import org.seqshard.index.text.Dictionary;
-import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.TextIndex;
 
 /** Finds candidates by reading a range's dictionaries, but for the text that marks rule out. */
@@ -34,16 +34,15 @@ final class DictionaryScanner {
 
   void scan(TextIndex text, Verdicts verdicts, Cancellation cancellation) {
     for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
-      Marks[] marks = verdicts.marks(key);
-      int possibleEnd = verdicts.possibleEnd(marks);
-      if (possibleEnd == 0) {
+      FamilyVerdicts family = verdicts.family(key);
+      if (family == null) {
         continue;
       }
       Dictionary dictionary = text.family(key).dictionary();
-      int end = Math.min(possibleEnd, dictionary.length());
+      int end = Math.min(family.possibleEnd(), dictionary.length());
       for (int start = 0; start < end; start += Marks.WORD_BASES) {
         cancellation.check();
-        addStrips(key, dictionary, start, verdicts.possibleCells(marks, start));
+        addStrips(key, dictionary, start, family.possibleCells(start));
       }
     }
     sift();

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
@@ -14,7 +13,6 @@ import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.FamilyText;
-import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.Prefetch;
 import org.seqshard.index.text.TextIndex;
 
@@ -29,7 +27,7 @@ final class Expander {
   private static final int MAX_WAVE_CANDIDATES = 4096;
 
   /** A family's candidates, from one index up to another, and what is open of it so far. */
-  private record Marked(int key, int from, int to, Marks[] marks) {}
+  private record Marked(int key, int from, int to, FamilyVerdicts verdicts) {}
 
   private record Located(Marked candidates, FamilyText text) {}
 
@@ -73,9 +71,6 @@ final class Expander {
       cancellation.check();
       end = waveEnd(candidates, wave, to);
       List<Marked> marked = mark(candidates, wave, end);
-      prefetch.run();
-      fetchTouched(candidates, marked);
-      prefetch.run();
       List<Located> located = locate(candidates, marked);
       prefetch.run();
       List<Opened> opened = open(located);
@@ -104,24 +99,12 @@ final class Expander {
       while (i < to && Candidate.key(candidates[i]) == key) {
         i++;
       }
-      Marks[] marks = verdicts.marks(key);
-      for (Marks ofTrack : marks) {
-        ofTrack.fetchHeaders(prefetch);
+      FamilyVerdicts ofFamily = verdicts.family(key);
+      if (ofFamily != null) {
+        families.add(new Marked(key, first, i, ofFamily));
       }
-      families.add(new Marked(key, first, i, marks));
     }
     return families;
-  }
-
-  private void fetchTouched(long[] candidates, List<Marked> families) {
-    for (Marked family : families) {
-      for (Marks ofTrack : family.marks()) {
-        int end = ofTrack.touchedEnd();
-        for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
-          ofTrack.fetchTouched(Candidate.offset(candidates[i]), prefetch);
-        }
-      }
-    }
   }
 
   private List<Located> locate(long[] candidates, List<Marked> families) {
@@ -129,23 +112,19 @@ final class Expander {
     kept.elementsCount = 0;
     for (Marked family : families) {
       int first = kept.size();
-      int end = verdicts.possibleEnd(family.marks());
+      int end = family.verdicts().possibleEnd();
       for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
         int offset = Candidate.offset(candidates[i]);
-        long cells = verdicts.possibleCells(family.marks(), offset);
         boolean repeated = i > 0 && candidates[i] == candidates[i - 1];
-        if ((cells >>> (offset / Marks.CELL_BASES) & 1) != 0 && !repeated) {
+        if (!repeated && family.verdicts().possible(offset)) {
           kept.add(candidates[i]);
-          for (Marks ofTrack : family.marks()) {
-            ofTrack.fetchShallow(offset, prefetch);
-          }
         }
       }
       if (kept.size() > first) {
         FamilyText parts = requireNonNull(text).family(family.key());
         parts.fetchHeaders(prefetch);
         located.add(
-            new Located(new Marked(family.key(), first, kept.size(), family.marks()), parts));
+            new Located(new Marked(family.key(), first, kept.size(), family.verdicts()), parts));
       }
     }
     return located;
@@ -175,26 +154,17 @@ final class Expander {
     if (shortHits.isEmpty() && longProbeHits.isEmpty()) {
       return;
     }
-    long[] outliers = outliers(family.candidates().marks());
     for (Block block : family.text().blocks()) {
-      var visit = new BlockVisit(family.candidates().key(), block, samples, outliers);
+      var visit = new BlockVisit(family.candidates().key(), block, samples);
       for (DictionaryHit hit : shortHits) {
         lookups.add(hit, visit);
       }
       if (!longProbeHits.isEmpty()) {
         cancellation.check();
-        new LongMatches(family.dictionary(), visit, verdicts, output).finish(longProbeHits);
+        new LongMatches(family.dictionary(), visit, family.candidates().verdicts(), output)
+            .finish(longProbeHits);
       }
     }
-  }
-
-  /** The samples that are outliers in any of a family's marks. */
-  private static long[] outliers(Marks[] marks) {
-    var ids = new BitSet(0);
-    for (Marks ofTrack : marks) {
-      ids.or(BitSet.valueOf(ofTrack.outliers()));
-    }
-    return ids.toLongArray();
   }
 
   private void verify(Opened family, long candidate) {
@@ -216,8 +186,8 @@ final class Expander {
       longProbeHits.add(hit);
       return;
     }
-    verdicts.judge(family.candidates().marks(), hit);
-    if (!hit.isRuledOut() || hit.sparesOutliers) {
+    hit.judge(family.candidates().verdicts());
+    if (!hit.isRuledOut()) {
       shortHits.add(hit);
     }
   }

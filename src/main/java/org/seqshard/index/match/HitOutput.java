@@ -38,7 +38,6 @@ final class HitOutput {
   private final @Nullable HitListing listing;
   private final Consumer<RowBatch> sink;
   private final HitRow row = new HitRow();
-  private final long[] outliers = Roster.noLanes(Block.MAX_LANES);
   private final long[] facing = Roster.noLanes(Block.MAX_LANES);
   private @Nullable RegionIndex regions;
 
@@ -89,15 +88,12 @@ final class HitOutput {
   boolean needsPositions(DictionaryHit hit, boolean nearEdge) {
     return counts == null
         || nearEdge
-        || hit.onPlus == Verdict.MAYBE
-        || hit.onMinus == Verdict.MAYBE;
+        || hit.onPlus.unsure() != null
+        || hit.onMinus.unsure() != null;
   }
 
   /** Adds the selected lanes that carry a short hit, which lies in an event's segment. */
   void addCarriers(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
-    if (hit.sparesOutliers && visit.takeOutliers(lanes, outliers)) {
-      addByStrand(hit.withoutVerdicts(), visit, event, outliers);
-    }
     boolean nearEdge = visit.core.nearEdge(event);
     if (counts != null
         && !nearEdge
@@ -118,11 +114,17 @@ final class HitOutput {
       if (verdict == Verdict.NO || !visit.facing(lanes, flipped, facing)) {
         continue;
       }
-      if (counts != null && verdict == Verdict.YES && !visit.core.nearEdge(event)) {
-        visit.count(facing, counts.of(hit, strand));
+      long[] passing = verdict == Verdict.YES ? facing : visit.among(facing, verdict.passing());
+      if (counts != null && !visit.core.nearEdge(event)) {
+        visit.count(passing, counts.of(hit, strand));
       } else {
-        carriers().locate(hit, visit, event, facing, flipped);
-        addLocated(hit, strand, visit, carriers());
+        carriers().locate(hit, visit, event, passing, flipped);
+        addLocated(hit, strand, visit, carriers(), false);
+      }
+      long[] unsure = verdict.unsure();
+      if (unsure != null) {
+        carriers().locate(hit, visit, event, visit.among(facing, unsure), flipped);
+        addLocated(hit, strand, visit, carriers(), true);
       }
     }
   }
@@ -132,11 +134,12 @@ final class HitOutput {
     Strand strand = hit.strand(visit.block.lanes().flipped(lane));
     if (hit.verdict(strand) != Verdict.NO) {
       carriers().locate(hit, visit, lane, position);
-      addLocated(hit, strand, visit, carriers());
+      addLocated(hit, strand, visit, carriers(), hit.verdict(strand) != Verdict.YES);
     }
   }
 
-  private void addLocated(DictionaryHit hit, Strand strand, BlockVisit visit, Carriers located) {
+  private void addLocated(
+      DictionaryHit hit, Strand strand, BlockVisit visit, Carriers located, boolean tests) {
     cancellation.check();
     Lanes lanes = visit.block.lanes();
     row.hit = hit;
@@ -144,7 +147,7 @@ final class HitOutput {
     row.motif = hit.matcher.pattern().motif();
     row.mismatches = hit.mismatches;
     row.strand = strand;
-    if (hit.verdict(strand) == Verdict.MAYBE) {
+    if (tests) {
       filter(hit, lanes, located);
     }
     if (counts != null) {

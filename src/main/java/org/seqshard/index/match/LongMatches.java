@@ -7,7 +7,6 @@ import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.text.Dictionary;
-import org.seqshard.index.text.Marks;
 import org.seqshard.index.text.Roster;
 import org.seqshard.index.text.SpanTable;
 import org.seqshard.index.text.TiledBin;
@@ -17,17 +16,16 @@ import org.seqshard.index.text.TiledBin;
  * pattern read as the dictionary does and share one comparison. The others are decoded.
  */
 final class LongMatches {
-  private static final Marks[] NO_MARKS = {};
 
   private record Open(DictionaryHit probeHit, int lane, int position) {}
 
   private final Dictionary dictionary;
   private final BlockVisit visit;
-  private final Verdicts verdicts;
+  private final FamilyVerdicts verdicts;
   private final HitOutput output;
   private final List<Open> open = new ArrayList<>();
 
-  LongMatches(Dictionary dictionary, BlockVisit visit, Verdicts verdicts, HitOutput output) {
+  LongMatches(Dictionary dictionary, BlockVisit visit, FamilyVerdicts verdicts, HitOutput output) {
     this.dictionary = dictionary;
     this.visit = visit;
     this.verdicts = verdicts;
@@ -125,7 +123,7 @@ final class LongMatches {
       }
     }
     var hit = new DictionaryHit(matcher, offset, text, mismatches);
-    verdicts.judge(NO_MARKS, hit);
+    hit.judge(verdicts);
     return hit;
   }
 }

@@ -1,18 +1,22 @@
 package org.seqshard.index.match;
 
-import com.carrotsearch.hppc.IntArrayList;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.common.engine.TrackHolders;
+import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.filter.Conjuncts;
 import org.seqshard.index.filter.Row;
 import org.seqshard.index.filter.RowFilter;
+import org.seqshard.index.marks.Marks;
 import org.seqshard.index.range.BinRange;
-import org.seqshard.index.text.Marks;
-import org.seqshard.index.text.MarksIndex;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Fit;
@@ -22,7 +26,7 @@ import org.seqshard.wire.TrackChoice;
 
 /**
  * Judges a scan's filter for all carriers of a dictionary hit at once, from its mismatches, its
- * strand and the marks at its offset. Only a MAYBE has to be tested sample by sample.
+ * strand and the marks at its offset. For one thread.
  */
 final class Verdicts {
   private interface Condition {
@@ -30,94 +34,82 @@ final class Verdicts {
   }
 
   private final Scan scan;
-  private final BitSet samples;
+  private final long[] samples;
+  private final Verdict unknown;
 
   /** The tracks whose marks are read, numbered by their place here. */
   private final List<String> tracks = new ArrayList<>();
 
   /** Tracks that every row must touch. */
-  private final IntArrayList required = new IntArrayList();
+  private final int[] required;
 
   private final boolean marksApply;
   private final Condition filter;
-  private boolean dependsOnStrand;
-
-  private final Row hit = new Row();
   private final List<IntFunction<Marks>> marksByKey = new ArrayList<>();
+  private boolean byStrand;
+
+  // The hit being judged.
+  private final Row hit = new Row();
   private Marks[] marks = {};
-  private boolean sparesOutliers;
+  private @Nullable Pattern pattern;
   private int offset;
 
   Verdicts(Scan scan) {
     this.scan = scan;
-    this.samples = Dataset.toIds(scan.getSamples());
+    BitSet ids = Dataset.toIds(scan.getSamples());
+    Conjuncts.of(scan.getLeft().getFilter())
+        .filter(Filter::hasTrackTest)
+        .forEach(test -> ids.and(TrackHolders.all(choice(test.getTrackTest().getTrack()))));
+    this.samples = ids.toLongArray();
+    this.unknown = Verdict.unsureOf(samples);
     this.marksApply = MarksUse.fitsWindow(scan.getLeft().getMatches());
-    MarksUse.requiredTracks(scan).forEach(track -> required.add(track(track)));
-    keepHolders(scan.getLeft().getFilter());
+    this.required = MarksUse.requiredTracks(scan).stream().mapToInt(this::track).toArray();
     Condition left = compile(scan.getLeft().getFilter());
     this.filter = scan.hasJoin() ? withPartner(left, scan.getJoin()) : left;
   }
 
   /** The scan's samples, less those that lack a track which the filter insists on, as a bitmap. */
   long[] samples() {
-    return samples.toLongArray();
+    return samples;
+  }
+
+  /** Whether a hit's verdict may differ between its strands. */
+  boolean byStrand() {
+    return byStrand;
+  }
+
+  /** Has every sample tested by position. */
+  Verdict unknown() {
+    return unknown;
   }
 
   void enter(BinRange range) {
     marksByKey.clear();
-    if (!tracks.isEmpty()) {
-      MarksIndex index = range.marks();
-      tracks.forEach(track -> marksByKey.add(index.of(track)));
-    }
+    tracks.forEach(track -> marksByKey.add(range.marks().of(track)));
   }
 
-  /** The marks that the other calls need for a family of the range. */
-  Marks[] marks(int key) {
+  /** Of a family of the range, or null if no row can be in it. Ascending keys cost least. */
+  @Nullable FamilyVerdicts family(int key) {
     Marks[] ofTracks = new Marks[tracks.size()];
+    int end = Integer.MAX_VALUE;
     for (int track = 0; track < ofTracks.length; track++) {
       ofTracks[track] = marksByKey.get(track).apply(key);
     }
-    return ofTracks;
-  }
-
-  /** No row starts at this offset of a family, or after it. */
-  int possibleEnd(Marks[] familyMarks) {
-    int end = Integer.MAX_VALUE;
-    for (int i = 0; i < required.size(); i++) {
-      end = Math.min(end, familyMarks[required.get(i)].touchedEnd());
+    for (int track : required) {
+      end = Math.min(end, ofTracks[track].touchedEnd());
     }
-    return end;
+    return end == 0 ? null : new FamilyVerdicts(this, ofTracks, required, end);
   }
 
-  /** Of the 64 cells in the word that has an offset, those in which a row may start. */
-  long possibleCells(Marks[] familyMarks, int offset) {
-    long cells = -1;
-    for (int i = 0; i < required.size(); i++) {
-      cells &= familyMarks[required.get(i)].touchedCells(offset);
-    }
-    return cells;
-  }
-
-  /** Sets the verdicts of a hit. */
-  void judge(Marks[] familyMarks, DictionaryHit target) {
-    marks = familyMarks;
-    sparesOutliers = false;
-    offset = target.offset;
-    hit.mismatches = target.mismatches;
-    hit.end = target.matcher.pattern().motifLength();
-    hit.strand = Strand.PLUS;
-    target.onPlus = filter.judge();
-    hit.strand = Strand.MINUS;
-    target.onMinus = dependsOnStrand ? filter.judge() : target.onPlus;
-    target.sparesOutliers = sparesOutliers;
-  }
-
-  private void keepHolders(Filter condition) {
-    if (condition.hasAll()) {
-      condition.getAll().getFiltersList().forEach(this::keepHolders);
-    } else if (condition.hasTrackTest()) {
-      samples.and(holders(condition.getTrackTest().getTrack()));
-    }
+  Verdict judge(
+      Marks[] ofTracks, int itsOffset, Pattern itsPattern, int mismatches, Strand strand) {
+    marks = ofTracks;
+    offset = itsOffset;
+    pattern = itsPattern;
+    hit.mismatches = mismatches;
+    hit.end = itsPattern.motifLength();
+    hit.strand = strand;
+    return filter.judge();
   }
 
   private Condition compile(Filter condition) {
@@ -130,78 +122,75 @@ final class Verdicts {
           trackTest(condition.getTrackTest().getTrack(), condition.getTrackTest().getFit());
       case TEXT_IN -> comparison(condition, condition.getTextIn().getField());
       case BETWEEN -> comparison(condition, condition.getBetween().getField());
-      case SAMPLE_IN -> () -> Verdict.MAYBE;
+      case SAMPLE_IN -> sampleIn(Dataset.toIds(condition.getSampleIn()));
     };
   }
 
-  private static Condition all(List<Condition> conditions) {
+  private Condition all(List<Condition> conditions) {
+    if (conditions.size() == 1) {
+      return conditions.getFirst();
+    }
     Condition[] parts = conditions.toArray(Condition[]::new);
     return () -> {
       Verdict verdict = Verdict.YES;
       for (int i = 0; i < parts.length && verdict != Verdict.NO; i++) {
-        verdict = verdict.and(parts[i].judge());
+        verdict = verdict.and(parts[i].judge(), samples);
       }
       return verdict;
     };
   }
 
-  private static Condition any(List<Condition> conditions) {
-    return not(all(conditions.stream().map(Verdicts::not).toList()));
+  private Condition any(List<Condition> conditions) {
+    return conditions.size() == 1
+        ? conditions.getFirst()
+        : not(all(conditions.stream().map(this::not).toList()));
   }
 
-  private static Condition not(Condition condition) {
-    return () -> condition.judge().not();
+  private Condition not(Condition condition) {
+    return () -> condition.judge().not(samples);
+  }
+
+  private Condition sampleIn(BitSet ids) {
+    ids.and(BitSet.valueOf(samples));
+    Verdict verdict = Verdict.of(Arrays.copyOf(ids.toLongArray(), samples.length), null, samples);
+    return () -> verdict;
   }
 
   private Condition comparison(Filter condition, Field field) {
     if (field != Field.MISMATCHES && field != Field.LENGTH && field != Field.STRAND) {
-      return () -> Verdict.MAYBE;
+      return () -> unknown;
     }
-    dependsOnStrand |= field == Field.STRAND;
+    byStrand |= field == Field.STRAND;
     RowFilter test = RowFilter.compile(condition, _ -> RowFilter.EVERY_ROW);
     return () -> Verdict.of(test.test(hit));
   }
 
   private Condition trackTest(String name, Fit fit) {
+    var test = new TrackVerdicts(choice(name), fit, samples);
     if (!marksApply) {
-      return () -> Verdict.MAYBE;
+      return test::unknown;
     }
     int track = track(name);
-    BitSet lacking = (BitSet) samples.clone();
-    lacking.andNot(holders(name));
-    boolean needsTouch = MarksUse.needsTouch(fit);
-    boolean insideSuffices =
-        lacking.isEmpty()
-            && fit.getStrands() == Fit.Strands.ANY
-            && fit.getRelation() != Fit.Relation.CONTAINS
-            && fit.getDistance() >= 0;
-    return () -> {
-      if (!marks[track].touched(offset)) {
-        return needsTouch ? Verdict.NO : Verdict.MAYBE;
-      }
-      if (!insideSuffices || marks[track].shallow(offset)) {
-        return Verdict.MAYBE;
-      }
-      sparesOutliers |= marks[track].hasOutliers();
-      return Verdict.YES;
-    };
+    return () -> test.judge(marks[track], offset, requireNonNull(pattern));
   }
 
-  /** A hit that can have no partner needs no test; the join itself tests the others. */
+  /** A sample in which a hit can have no partner needs no test; the join tests the others. */
   private Condition withPartner(Condition left, Join join) {
+    if (join.getNearestCount() > 0) {
+      return left;
+    }
     List<String> names = join.getRight().getRegions().getTracksList();
     Condition partner = any(names.stream().map(name -> trackTest(name, join.getFit())).toList());
-    return () -> partner.judge() == Verdict.NO ? Verdict.NO : left.judge();
+    return all(List.of(() -> partner.judge().ifPossible(samples), left));
   }
 
-  private BitSet holders(String track) {
-    var holders = new BitSet();
+  private TrackChoice choice(String track) {
     for (TrackChoice choice : scan.getTracksList()) {
       if (choice.getTrack().equals(track)) {
-        holders.or(TrackHolders.all(choice));
+        return choice;
       }
     }
-    return holders;
+    return TrackChoice.getDefaultInstance();
   }
 
   private int track(String name) {

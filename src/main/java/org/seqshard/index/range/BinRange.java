@@ -5,36 +5,36 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
+import org.seqshard.index.bins.Spellings;
 import org.seqshard.index.dna.BinText;
+import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.FamilyText;
-import org.seqshard.index.text.MarksIndex;
 import org.seqshard.index.text.TextIndex;
 import org.seqshard.index.text.TiledBin;
 import org.seqshard.wire.FileKind;
 
 /** All the files of a bin range, opened for reading. Immutable and thread-safe. */
 public record BinRange(
-    List<StoredFile> textFiles, List<StoredFile> marksFiles, RegionIndex regions) {
+    List<StoredFile> textFiles,
+    MarksIndex marks,
+    RegionIndex regions,
+    List<StoredFile> spellingFiles) {
   /** The files' order has no effect on any answer. */
   public static BinRange open(List<StoredFile> files) {
     return new BinRange(
         ofKind(files, FileKind.TEXT),
-        ofKind(files, FileKind.MARKS),
-        RegionIndex.open(ofKind(files, FileKind.REGIONS)));
+        new MarksIndex(ofKind(files, FileKind.MARKS)),
+        RegionIndex.open(ofKind(files, FileKind.REGIONS)),
+        ofKind(files, FileKind.SPELLINGS));
   }
 
   /** A new reader, for one request. */
   public TextIndex text() {
     return new TextIndex(textFiles);
-  }
-
-  /** A new reader, for one request. */
-  public MarksIndex marks() {
-    return new MarksIndex(marksFiles);
   }
 
   static List<StoredFile> ofKind(List<StoredFile> files, FileKind kind) {
@@ -49,14 +49,15 @@ public record BinRange(
           block.decode(
               lane -> block.sample(lane) == sample && block.lanes().ordinal(lane) == ordinal);
       if (!found.isEmpty()) {
-        return Optional.of(found.getFirst().text(family.dictionary()));
+        BinText text = found.getFirst().text(family.dictionary());
+        return Optional.of(text.spelled(new Spellings(spellingFiles).of(sample, text.bin())));
       }
     }
     return Optional.empty();
   }
 
   /**
-   * Gives the sink each bin that these samples have in a family, with its sample, as a load would.
+   * Gives the sink each bin that these samples have in a family, with its sample and no spelling.
    */
   public void texts(int key, BitSet samples, ObjIntConsumer<BinText> sink) {
     FamilyText family = text().family(key);

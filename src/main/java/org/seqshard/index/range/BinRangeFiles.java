@@ -3,17 +3,19 @@ package org.seqshard.index.range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.seqshard.index.bins.DirectoryFiles;
+import org.seqshard.index.bins.Spellings;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.marks.MarksBuilder;
+import org.seqshard.index.marks.MarksIndex;
+import org.seqshard.index.marks.TrackLayers;
 import org.seqshard.index.regions.RegionFiles;
 import org.seqshard.index.regions.Retained;
+import org.seqshard.index.released.ReleasedRegions;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
-import org.seqshard.index.text.MarksBuilder;
-import org.seqshard.index.text.MarksIndex;
 import org.seqshard.index.text.NewText;
 import org.seqshard.index.text.TextBuilder;
 import org.seqshard.index.text.TextIndex;
@@ -42,8 +44,9 @@ public final class BinRangeFiles {
     }
     return switch (kind) {
       case TEXT -> TextMerge.merge(files, lowKey, highKey, samples, store);
-      case MARKS -> new MarksIndex(files).merge(lowKey, highKey, store);
+      case MARKS -> new MarksIndex(files).merge(lowKey, highKey, tracks, store);
       case REGIONS -> RegionFiles.merge(files, lowKey, highKey, tracks, store);
+      case SPELLINGS -> new Spellings(files).merge(lowKey, highKey, samples, store);
       case DIRECTORIES -> DirectoryFiles.merge(files, lowKey, highKey, samples, store);
       default -> throw new IllegalArgumentException("a bin range has no " + kind + " files");
     };
@@ -53,17 +56,17 @@ public final class BinRangeFiles {
    * Replaces all of a range's files with ones that hold nothing of what is not retained. The bins
    * are tiled against empty dictionaries, so offsets change and the suffix array must be rebuilt.
    *
-   * @param holders for each track, the samples that retain some generation of it
+   * @param holders the retained contents of tracks
    */
   public static List<FileRef> rebuild(
       List<StoredFile> files,
       BitSet samples,
       Retained tracks,
-      Map<String, BitSet> holders,
+      TrackLayers holders,
       FileStore store,
       NewText newText) {
     List<FileRef> written = new ArrayList<>();
-    BinRange old = BinRange.open(files);
+    BinRange old = BinRange.open(BinRange.ofKind(files, FileKind.TEXT));
     try (var builder = new TextBuilder(new TextIndex(List.of()), store, newText)) {
       TextIndex text = old.text();
       for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
@@ -71,9 +74,13 @@ public final class BinRangeFiles {
       }
       builder.finish().ifPresent(written::add);
     }
-    for (FileKind kind : List.of(FileKind.REGIONS, FileKind.DIRECTORIES)) {
+    for (FileKind kind : List.of(FileKind.REGIONS, FileKind.DIRECTORIES, FileKind.SPELLINGS)) {
       List<StoredFile> ofKind = BinRange.ofKind(files, kind);
-      if (!ofKind.isEmpty()) {
+      if (kind == FileKind.REGIONS && ofKind.stream().anyMatch(StoredFile::isReleasedFormat)) {
+        RegionFiles.write(
+                ofKind.stream().flatMap(file -> ReleasedRegions.cursors(file, tracks)), store)
+            .ifPresent(written::add);
+      } else if (!ofKind.isEmpty()) {
         merge(ofKind, 0, Candidate.KEYS, samples::get, tracks, store).ifPresent(written::add);
       }
     }

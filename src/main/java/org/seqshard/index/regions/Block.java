@@ -9,6 +9,7 @@ import static org.seqshard.index.store.FileFormat.LONG;
 import java.lang.foreign.MemorySegment;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.index.sections.BlockEntry;
 import org.seqshard.index.store.StoredFile;
 
 /**

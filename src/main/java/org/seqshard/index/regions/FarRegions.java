@@ -17,7 +17,7 @@ import org.seqshard.index.spill.ByteWriter;
  *
  * @param names of the nearest regions, by {@link #slot}
  */
-record FarRegions(long[] numbers, byte[] @Nullable [] names) {
+public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
   static final int STRANDS = Strand.values().length;
 
   // For each strand, as stored. A gap is from the halo's edge, and 0 means that there is no region.

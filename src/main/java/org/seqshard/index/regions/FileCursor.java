@@ -2,6 +2,8 @@ package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.sections.BlockCursor;
+import org.seqshard.index.sections.Section;
 
 /** The lists that a merge takes from one section of a file. */
 final class FileCursor implements ListCursor {

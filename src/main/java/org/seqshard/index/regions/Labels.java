@@ -15,6 +15,7 @@ import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.filter.Row;
 import org.seqshard.index.filter.RowCollector;
+import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.wire.Scan;
 
 /**
@@ -80,7 +81,7 @@ public final class Labels {
             rows.add(row);
           }
         };
-    for (BlockCursor cursor : range.cursors(s -> s.labels() && tracks.contains(s.track()))) {
+    for (BlockCursor cursor : range.cursors(s -> s.number() == 1 && tracks.contains(s.track()))) {
       for (int key : scan.getFamilies().getKeysList()) {
         for (cursor.seek(key); cursor.family() == key; cursor.next()) {
           if (cursor.entry().mayHoldAny(samples)) {

@@ -3,7 +3,7 @@ package org.seqshard.index.regions;
 import org.jspecify.annotations.Nullable;
 
 /** Lists in the order of their keys, as the input of a new file. */
-interface ListCursor {
+public interface ListCursor {
   /** Null at the end. Every region of the list before must have been read. */
   @Nullable ListHead nextList();
 

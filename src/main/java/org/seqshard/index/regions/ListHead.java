@@ -5,14 +5,15 @@ import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.spill.ByteWriter;
 
 /** All of a list but its regions, on its way into a file. */
-record ListHead(Key key, Place place, FarRegions beyond, int size) {
+public record ListHead(Key key, Place place, FarRegions beyond, int size) {
 
   /**
    * Names a list, and orders the lists of a file.
    *
    * @param labels whether it has entries of {@link Labels}, and not the regions of a bin
    */
-  record Key(int family, boolean labels, String track, int sample, int generation, int ordinal) {
+  public record Key(
+      int family, boolean labels, String track, int sample, int generation, int ordinal) {
     static final Comparator<Key> ORDER =
         Comparator.comparingInt(Key::family)
             .thenComparing(Key::labels)
@@ -26,7 +27,7 @@ record ListHead(Key key, Place place, FarRegions beyond, int size) {
    * The list's bin, which owns the regions that start from start to end - 1. For a contig's last
    * bin, end is one more than the contig's length, since an empty region may start there.
    */
-  record Place(String chrom, long start, long end, int halo) {
+  public record Place(String chrom, long start, long end, int halo) {
     static final Place NOWHERE = new Place("", 0, 0, 0);
 
     ByteWriter writeTo(ByteWriter out) {

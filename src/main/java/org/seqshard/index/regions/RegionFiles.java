@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.seqshard.index.sections.Section;
+import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileKind;
@@ -24,28 +26,25 @@ public final class RegionFiles {
   public static Optional<FileRef> merge(
       List<StoredFile> files, long low, long high, Retained retained, FileStore store) {
     return write(
-        files.stream()
-            .flatMap(file -> Section.allOf(file).stream())
-            .map(section -> new FileCursor(section, low, high, retained)),
+        Section.allOf(files).stream().map(section -> new FileCursor(section, low, high, retained)),
         store);
   }
 
-  private static Optional<FileRef> write(Stream<ListCursor> cursors, FileStore store) {
+  public static Optional<FileRef> write(Stream<ListCursor> cursors, FileStore store) {
     var heads =
         new PriorityQueue<Head>(Comparator.comparing(h -> h.list().key(), ListHead.Key.ORDER));
     cursors.forEach(cursor -> advance(cursor, heads));
     if (heads.isEmpty()) {
       return Optional.empty();
     }
-    try (var out = store.create(FileKind.REGIONS);
-        var blockHeads = new HeadWriter(store.folder())) {
-      var writer = new RegionWriter(out, blockHeads);
+    try (var out = new SectionWriter(store, FileKind.REGIONS)) {
+      var writer = new RegionWriter(out);
       for (Head head = heads.poll(); head != null; head = heads.poll()) {
         writer.add(head.list(), head.cursor());
         advance(head.cursor(), heads);
       }
       writer.finish();
-      return Optional.of(out.finish());
+      return out.finish();
     }
   }
 

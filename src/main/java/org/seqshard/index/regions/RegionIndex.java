@@ -1,11 +1,15 @@
 package org.seqshard.index.regions;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.seqshard.common.Cancellation;
+import org.seqshard.index.sections.BlockCursor;
+import org.seqshard.index.sections.Section;
 import org.seqshard.index.store.StoredFile;
+import org.seqshard.wire.TrackChoice;
 
 /** The REGIONS files of one bin range, opened for reading. Thread-safe. */
 public final class RegionIndex {
@@ -17,25 +21,20 @@ public final class RegionIndex {
 
   /** Reads only the files' trailers. Their order has no effect on the order of rows. */
   public static RegionIndex open(List<StoredFile> files) {
-    return new RegionIndex(
-        files.stream()
-            .sorted(Comparator.comparing(file -> file.ref().getName()))
-            .flatMap(file -> Section.allOf(file).stream())
-            .toList());
+    return new RegionIndex(Section.allOf(files));
   }
 
-  /** Shows the visitor each list of the family, with its track. Some lists are empty. */
-  public void forEachList(int family, BiConsumer<String, RegionList> visitor) {
-    var list = new RegionList();
-    for (BlockCursor cursor : cursors(section -> !section.labels())) {
-      for (cursor.seek(family); cursor.family() == family; cursor.next()) {
-        var block = new Block(cursor.entry());
-        for (int index = 0; index < block.lists; index++) {
-          list.moveTo(block, index);
-          visitor.accept(cursor.section.track(), list);
-        }
-      }
-    }
+  /** Shows the visitor the family's lists of some samples' contents. Some lists are empty. */
+  public void forEachList(
+      int family,
+      TrackChoice contents,
+      int firstSample,
+      int lastSample,
+      Consumer<RegionList> visitor) {
+    var samples = new BitSet();
+    samples.set(firstSample, lastSample + 1);
+    new TrackLists(this, contents, samples, _ -> false, new Cancellation())
+        .forEach(family, firstSample, lastSample, visitor);
   }
 
   List<BlockCursor> cursors(Predicate<Section> isWanted) {

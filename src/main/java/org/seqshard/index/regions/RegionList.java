@@ -2,6 +2,7 @@ package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.filter.FitWindow;
+import org.seqshard.index.sections.Section;
 import org.seqshard.index.spill.Bisect;
 
 /**
@@ -59,7 +60,7 @@ public final class RegionList {
     return block.length.get(first + region);
   }
 
-  int strand(int region) {
+  public int strand(int region) {
     return (int) block.strand.get(first + region);
   }
 
@@ -129,7 +130,7 @@ public final class RegionList {
   ListHead head(int family, Section section) {
     return new ListHead(
         new ListHead.Key(
-            family, section.labels(), section.track(), sample(), generation(), ordinal()),
+            family, section.number() == 1, section.track(), sample(), generation(), ordinal()),
         new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
         FarRegions.of(this),
         size);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.filter.FieldBytes;
+import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.store.FileOutput;
 
@@ -44,7 +45,7 @@ final class RegionWriter {
   private static final int BLOCK_ROWS = 1 << 14;
 
   private final FileOutput out;
-  private final HeadWriter heads;
+  private final SectionWriter heads;
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
   private final LongArrayList[] beyond = columns(FarRegions.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
@@ -61,8 +62,8 @@ final class RegionWriter {
     }
   }
 
-  RegionWriter(FileOutput out, HeadWriter heads) {
-    this.out = out;
+  RegionWriter(SectionWriter heads) {
+    this.out = heads.bodies();
     this.heads = heads;
   }
 
@@ -126,11 +127,16 @@ final class RegionWriter {
     header.putInt(lists[0].size()).putInt(regions[0].size());
     bytes.clear().raw(MemorySegment.ofArray(header.array()));
     bytes.raw(PackedColumn.takeTable(regions)).raw(PackedColumn.takeTable(lists));
-    heads.add(open.key(), lastSample, bytes.segment());
+    ListHead.Key key = open.key();
+    heads.add(
+        new SectionWriter.Name(key.track(), key.labels() ? 1 : 0),
+        key.family(),
+        key.sample(),
+        lastSample,
+        bytes.segment());
   }
 
   void finish() {
     endBlock();
-    heads.writeTo(out);
   }
 }

@@ -14,7 +14,7 @@ import org.seqshard.wire.Field;
  * @param strand its code
  * @param details the fields of {@link #DETAILS}, as {@link FieldBytes}
  */
-record StoredRegion(long start, long end, int strand, byte[] @Nullable [] details) {
+public record StoredRegion(long start, long end, int strand, byte[] @Nullable [] details) {
   static final List<Field> DETAILS = List.of(Field.NAME, Field.TYPE, Field.SCORE, Field.ATTRIBUTES);
   static final int NAME = DETAILS.indexOf(Field.NAME);
 

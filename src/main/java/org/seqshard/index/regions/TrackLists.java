@@ -4,12 +4,15 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.filter.Row;
+import org.seqshard.index.sections.BlockCursor;
+import org.seqshard.index.sections.BlockEntry;
 import org.seqshard.wire.TrackChoice;
 
 /** The lists of one track that a scan reads: its samples', at its version. For one thread. */
@@ -46,7 +49,8 @@ final class TrackLists {
       Cancellation cancellation) {
     this.cancellation = cancellation;
     this.cursors =
-        index.cursors(section -> !section.labels() && section.track().equals(choice.getTrack()));
+        index.cursors(
+            section -> section.number() == 0 && section.track().equals(choice.getTrack()));
     this.choice = choice;
     this.samples = samples;
     this.isUseless = isUseless;
@@ -121,6 +125,18 @@ final class TrackLists {
       visit++;
     }
     return found ? list : null;
+  }
+
+  void forEach(int family, int firstSample, int lastSample, Consumer<RegionList> visitor) {
+    for (int number = 0; number < enter(family); number++) {
+      Block block = block(number, firstSample, lastSample);
+      for (int i = 0; block != null && i < block.lists; i++) {
+        if (shows((int) block.sample.get(i), (int) block.generation.get(i))) {
+          list.moveTo(block, i);
+          visitor.accept(list);
+        }
+      }
+    }
   }
 
   /** Changes whenever {@link #of} moves to another list. */

@@ -36,6 +36,11 @@ public final class ByteReader {
     }
   }
 
+  public long signed() {
+    long code = number();
+    return code >>> 1 ^ -(code & 1);
+  }
+
   public int smallNumber() {
     return (int) number();
   }

@@ -39,6 +39,11 @@ public final class ByteWriter {
     return this;
   }
 
+  /** A number of either sign, in few bytes if it is near zero. */
+  public ByteWriter signed(long value) {
+    return number(value << 1 ^ value >> 63);
+  }
+
   /** The length plus one, or zero for null, and then the bytes. */
   public ByteWriter blob(byte @Nullable [] blob) {
     return blob == null ? number(0) : number(blob.length + 1L).raw(MemorySegment.ofArray(blob));

@@ -31,6 +31,18 @@ public final class TiledBin {
     return bin;
   }
 
+  /** Is shown consecutive starts at consecutive offsets. */
+  public interface SpanVisitor {
+    void visit(int position, int offset, int starts, boolean inserted);
+  }
+
+  /** In order of position. */
+  public void forEachSpan(SpanVisitor visitor) {
+    for (long span : spans) {
+      visitor.visit(Span.position(span), Span.offset(span), Span.length(span), false);
+    }
+  }
+
   int length() {
     return (int) (bin.textEnd() - bin.textStart());
   }

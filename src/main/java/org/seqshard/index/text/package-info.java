@@ -1,6 +1,5 @@
 /**
- * The text of a bin range: each family's dictionary, the spans that say where samples use it, and
- * the marks that say which of it lies in regions.
+ * The text of a bin range: each family's dictionary, and the spans that say where samples use it.
  *
  * <p>A <i>start</i> is a position of a bin's text that is not in a gap, read in the dictionary's
  * orientation. Every start belongs to exactly one span, and its next 32 bases, as far as the text

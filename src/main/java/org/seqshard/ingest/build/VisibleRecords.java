@@ -1,18 +1,17 @@
 package org.seqshard.ingest.build;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import org.seqshard.index.marks.TrackLayers;
 import org.seqshard.index.regions.Retained;
 import org.seqshard.wire.SampleRecord;
 
 /** The samples and tracks that some records show, in the terms that merges and rebuilds take. */
 public final class VisibleRecords implements Retained {
   private final BitSet samples = new BitSet();
-  private final Map<String, BitSet> holders = new HashMap<>();
+  private final TrackLayers holders = new TrackLayers();
   private final Set<Content> contents = new HashSet<>();
 
   private record Content(String track, int sample, int generation) {}
@@ -24,7 +23,7 @@ public final class VisibleRecords implements Retained {
           .getTracksMap()
           .forEach(
               (name, track) -> {
-                holders.computeIfAbsent(name, _ -> new BitSet()).set(record.getId());
+                holders.add(name, record.getId(), track.getGeneration());
                 contents.add(new Content(name, record.getId(), track.getGeneration()));
               });
     }
@@ -34,8 +33,7 @@ public final class VisibleRecords implements Retained {
     return samples;
   }
 
-  /** For each track, the samples that have it. */
-  Map<String, BitSet> holders() {
+  TrackLayers holders() {
     return holders;
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -80,7 +81,7 @@ public final class StoredSample {
 
   private <T> T withDirectory(Function<Directory, T> use) {
     Range range = rangeOf(DirectoryFiles.keyOf(sample));
-    try (Parts.Pulled pulled = pull(range, FileKind.DIRECTORIES, List.of())) {
+    try (Parts.Pulled pulled = pull(range, Set.of(FileKind.DIRECTORIES), List.of())) {
       return use.apply(Directory.read(pulled.only().getFirst()));
     }
   }
@@ -96,7 +97,7 @@ public final class StoredSample {
   }
 
   private List<BinText> texts(Range range, List<Bin> bins) {
-    try (Parts.Pulled pulled = pull(range, FileKind.TEXT, bins)) {
+    try (Parts.Pulled pulled = pull(range, Set.of(FileKind.TEXT, FileKind.SPELLINGS), bins)) {
       return pulled.only().stream().map(part -> new BinRecords(part).next()).toList();
     }
   }
@@ -105,9 +106,11 @@ public final class StoredSample {
     return Objects.requireNonNull(rangesByLow.floorEntry(key)).getValue();
   }
 
-  private Parts.Pulled pull(Range range, FileKind kind, List<Bin> bins) {
+  private Parts.Pulled pull(Range range, Set<FileKind> kinds, List<Bin> bins) {
     var stored = PartsRequest.Stored.newBuilder().setSample(sample);
-    range.getFilesList().stream().filter(file -> file.getKind() == kind).forEach(stored::addFiles);
+    range.getFilesList().stream()
+        .filter(file -> kinds.contains(file.getKind()))
+        .forEach(stored::addFiles);
     bins.forEach(bin -> stored.addKeys(bin.key()).addOrdinals(bin.ordinal()));
     PartsRequest request = PartsRequest.newBuilder().setStored(stored).build();
     List<String> failures = new ArrayList<>();

@@ -1,6 +1,5 @@
 package org.seqshard.index.bins;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -260,6 +259,13 @@ class GenomeStagerTest {
     assertEquals(stage(fasta, RADIUS), stagePacked(packed(fasta)));
   }
 
+  /** A style of U can begin anywhere before the first U, so one text has several spellings. */
+  private static Object[] unspelled(StagedGenome genome) {
+    return read(genome.slice(0, Candidate.KEYS)).stream()
+        .map(text -> new Object[] {text.bin(), text.bases(), text.gaps()})
+        .toArray();
+  }
+
   @Test
   void damagedPackedUploadIsRefusedOrIsWhatSomeTextGives() throws IOException {
     byte[] whole = packed(">a x\nNNACGTacgtRRu\n>b\n" + "GATTACA".repeat(6) + "nn");
@@ -278,8 +284,8 @@ class GenomeStagerTest {
       var exported = new ByteArrayOutputStream();
       FastaExport.write(Directory.read(staged.directory()), texts.iterator(), exported);
       assertArrayEquals(
-          open(stage(exported.toString(UTF_8), RADIUS)).slice(0, Candidate.KEYS).toArray(JAVA_BYTE),
-          staged.slice(0, Candidate.KEYS).toArray(JAVA_BYTE),
+          unspelled(open(stage(exported.toString(UTF_8), RADIUS))),
+          unspelled(staged),
           "bit " + bit);
     }
     for (int length = 0; length < whole.length; length++) {

@@ -16,6 +16,7 @@ import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.marks.TrackLayers;
 import org.seqshard.index.match.RandomGenomes.Genome;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.range.BinRangeBuilder;
@@ -128,8 +129,8 @@ final class LoadedRanges {
   }
 
   void rebuild() {
-    Map<String, BitSet> holders = new HashMap<>();
-    tracks.forEach(t -> holders.computeIfAbsent(t.name, _ -> new BitSet()).set(t.sample));
+    var holders = new TrackLayers();
+    tracks.forEach(t -> holders.add(t.name, t.sample, t.generation));
     pieces.clear();
     filesByLowKey.replaceAll(
         (_, files) ->

@@ -157,7 +157,7 @@ class MatchScanTest {
     return rows.stream().limit(5).toList();
   }
 
-  private static Multiset<List<Object>> run(
+  static Multiset<List<Object>> run(
       List<BinRange> ranges, Scan scan, List<Pattern> patterns, long[] candidates) {
     Multiset<List<Object>> rows = HashMultiset.create();
     int keys = scan.getOutputsCount();

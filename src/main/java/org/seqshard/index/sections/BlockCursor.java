@@ -1,15 +1,16 @@
-package org.seqshard.index.regions;
+package org.seqshard.index.sections;
 
 import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
 import static org.seqshard.index.store.FileFormat.INT;
 import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.spill.Bisect;
 
 /** A place in a section's directory, for one request. Moving on to the next family is cheapest. */
-final class BlockCursor {
+public final class BlockCursor {
   static final int ENTRY_BYTES = 24;
 
   // An entry's cells, which the offset of the block's head follows.
@@ -18,7 +19,7 @@ final class BlockCursor {
   private static final int LAST_SAMPLE = 2;
   private static final int HEAD_BYTES = 3;
 
-  final Section section;
+  public final Section section;
   private final MemorySegment bytes;
   private int block;
 
@@ -26,13 +27,23 @@ final class BlockCursor {
   private long checkedFrom;
   private long checkedTo;
 
-  BlockCursor(Section section) {
+  public BlockCursor(Section section) {
     this.section = section;
     this.bytes = section.file().unchecked();
   }
 
+  /** The lowest family from this one on that any cursor has. Leaves each at its own lowest. */
+  public static int nextFamily(List<BlockCursor> cursors, int from) {
+    int next = Candidate.KEYS;
+    for (BlockCursor cursor : cursors) {
+      cursor.seek(from);
+      next = Math.min(next, cursor.family());
+    }
+    return next;
+  }
+
   /** Moves to the first block of this family or a later one. */
-  void seek(int family) {
+  public void seek(int family) {
     if (isFirstFrom(family)) {
       return;
     }
@@ -48,16 +59,16 @@ final class BlockCursor {
     return (block == 0 || cell(block - 1, FAMILY) < family) && family() >= family;
   }
 
-  void next() {
+  public void next() {
     block++;
   }
 
   /** The block's, or {@link Candidate#KEYS} past the last. */
-  int family() {
+  public int family() {
     return block == section.blocks() ? Candidate.KEYS : cell(block, FAMILY);
   }
 
-  BlockEntry entry() {
+  public BlockEntry entry() {
     return new BlockEntry(
         section.file(),
         cell(block, FIRST_SAMPLE),

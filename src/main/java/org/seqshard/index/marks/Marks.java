@@ -1,0 +1,158 @@
+package org.seqshard.index.marks;
+
+import org.seqshard.index.dna.Bases;
+import org.seqshard.index.filter.FitWindow;
+
+/** One track's marks in one family, from all of a range's files. For one request and one thread. */
+public final class Marks {
+  /** The offsets that share a bit of {@link #touchedCells}. */
+  public static final int CELL_BASES = Bases.WINDOW;
+
+  /** The offsets of a tile, which one word of cells covers. */
+  public static final int WORD_BASES = 1 << Mark.PLACE_BITS;
+
+  /** What usual marks say of a match. */
+  public enum Answer {
+    NO,
+    UNSURE,
+    YES
+  }
+
+  static final Marks NONE = new Marks(new MarkBlock[0], 0);
+
+  /** Those of usual marks come first. */
+  private final MarkBlock[] blocks;
+
+  private final int usualBlocks;
+
+  Marks(MarkBlock[] blocks, int usualBlocks) {
+    this.blocks = blocks;
+    this.usualBlocks = usualBlocks;
+  }
+
+  /** No offset from this one on is {@link #touched}. */
+  public int touchedEnd() {
+    int tiles = 0;
+    for (MarkBlock block : blocks) {
+      tiles = Math.max(tiles, block.tiles == 0 ? 0 : block.tile(block.tiles - 1) + 1);
+    }
+    return tiles * WORD_BASES;
+  }
+
+  /** False if in no sample the window at this offset overlaps or borders on a region. */
+  public boolean touched(int offset) {
+    for (MarkBlock block : blocks) {
+      if (hasCell(block, offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** {@link #touched} for the 64 cells of the tile that has an offset, the first in the low bit. */
+  public long touchedCells(int offset) {
+    long cells = 0;
+    for (MarkBlock block : blocks) {
+      cells |= block.cellsOfTile(offset / WORD_BASES);
+    }
+    return cells;
+  }
+
+  private static boolean hasCell(MarkBlock block, int offset) {
+    return (block.cellsOfTile(offset / WORD_BASES) >>> (offset / CELL_BASES) & 1) != 0;
+  }
+
+  /**
+   * Whether a usual mark fits a match in the window at an offset.
+   *
+   * @param match aimed in offsets, and with the strand that it has in the dictionary
+   */
+  public Answer usual(int offset, FitWindow match) {
+    Answer answer = Answer.NO;
+    for (int i = 0; i < usualBlocks; i++) {
+      MarkBlock block = blocks[i];
+      if (!hasCell(block, offset)) {
+        continue;
+      }
+      for (block.enter(offset / WORD_BASES); block.nextRun(); ) {
+        long least = block.least();
+        if (mayFit(least, match)
+            && block.hasMark(maxFirst(least, offset, match), minLast(least, offset, match))) {
+          if (Mark.kind(least) == Mark.UNSURE) {
+            return Answer.UNSURE;
+          }
+          answer = Answer.YES;
+        }
+      }
+    }
+    return answer;
+  }
+
+  /** False if the {@link #usual} answer at this offset is every sample's. */
+  public boolean hasExceptions(int offset) {
+    for (int i = usualBlocks; i < blocks.length; i++) {
+      if (hasCell(blocks[i], offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Finds the samples for which the usual answer may not hold, and their own answers.
+   *
+   * @param listsAll whether those that have no fitting mark are wanted too
+   */
+  public void findExceptions(int offset, FitWindow match, boolean listsAll, Exceptions found) {
+    found.clear();
+    for (int i = usualBlocks; i < blocks.length; i++) {
+      MarkBlock block = blocks[i];
+      if (!hasCell(block, offset)) {
+        continue;
+      }
+      long[] visible = found.visibleIn(block.section);
+      for (block.enter(offset / WORD_BASES); block.nextRun(); ) {
+        long least = block.least();
+        if (mayFit(least, match)) {
+          block.addSamples(
+              maxFirst(least, offset, match),
+              minLast(least, offset, match),
+              visible,
+              Mark.kind(least) == Mark.UNSURE ? found.unsure : found.fitting);
+        }
+        if (listsAll) {
+          block.addSamples(Mark.LAST_PLACE, 0, visible, found.listed);
+        }
+      }
+    }
+  }
+
+  private static boolean mayFit(long mark, FitWindow match) {
+    return Mark.kind(mark) == Mark.UNSURE || match.allows(Mark.kind(mark));
+  }
+
+  private static int maxFirst(long form, int offset, FitWindow match) {
+    return (int) Math.min(offset, match.maxStart() - Mark.lead(form)) - (offset & -WORD_BASES);
+  }
+
+  private static int minLast(long form, int offset, FitWindow match) {
+    return (int) Math.max(offset, match.minEnd() - Mark.tail(form)) - (offset & -WORD_BASES);
+  }
+
+  /** The usual marks are fixed for the offsets below this. */
+  int fixedEnd() {
+    int end = 0;
+    for (int i = 0; i < usualBlocks; i++) {
+      end = Math.max(end, blocks[i].fixedEnd());
+    }
+    return end;
+  }
+
+  MarkList usualMarks(int tile) {
+    var marks = new MarkList();
+    for (int i = 0; i < usualBlocks; i++) {
+      blocks[i].forEach(tile, entry -> marks.join(MarksWriter.mark(entry)));
+    }
+    return marks;
+  }
+}

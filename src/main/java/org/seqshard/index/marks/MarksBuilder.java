@@ -1,0 +1,222 @@
+package org.seqshard.index.marks;
+
+import com.carrotsearch.hppc.IntObjectHashMap;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.seqshard.common.engine.TrackHolders;
+import org.seqshard.index.dna.Bases;
+import org.seqshard.index.dna.Bin;
+import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.regions.RegionIndex;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.text.Block;
+import org.seqshard.index.text.TextIndex;
+import org.seqshard.index.text.TiledBin;
+import org.seqshard.wire.FileRef;
+import org.seqshard.wire.TrackChoice;
+
+/** Projects the regions of one build through their samples' spans, into a MARKS file. */
+public final class MarksBuilder {
+  /** Bounds the heap: a family's bins are decoded for so many samples at a time. */
+  private static final int SAMPLES_A_BLOCK = 1024;
+
+  /** The samples that get a track, with one generation each. */
+  private record Layer(String track, int section, TrackChoice runs, BitSet samples) {}
+
+  /** A track's usual marks in the family at hand, by tile. */
+  private static final class Usual {
+    final Marks stored;
+    final IntObjectHashMap<MarkList> byTile = new IntObjectHashMap<>();
+    int fixedEnd;
+
+    Usual(Marks stored) {
+      this.stored = stored;
+      this.fixedEnd = stored.fixedEnd();
+    }
+
+    MarkList of(int tile) {
+      if (!byTile.containsKey(tile)) {
+        byTile.put(tile, stored.usualMarks(tile));
+      }
+      return byTile.get(tile);
+    }
+  }
+
+  private final RegionIndex regions;
+  private final MarksWriter out;
+  private final TileMarker marker = new TileMarker();
+  private final LongArrayList entries = new LongArrayList();
+
+  // The bins at hand, by sample and ordinal, and their stretches by tile.
+  private final LongObjectHashMap<BinRegions> bins = new LongObjectHashMap<>();
+  private final IntObjectHashMap<List<Stretch>> tiles = new IntObjectHashMap<>();
+
+  private MarksBuilder(RegionIndex regions, MarksWriter out) {
+    this.regions = regions;
+    this.out = out;
+  }
+
+  /**
+   * Marks every bin of the holders, whether or not it has regions.
+   *
+   * @param text has all the range's bins of those samples
+   * @param earlier all the range's marks so far
+   * @param holders the contents of tracks to mark
+   */
+  public static Optional<FileRef> build(
+      TextIndex text,
+      MarksIndex earlier,
+      RegionIndex regions,
+      TrackLayers holders,
+      FileStore store) {
+    try (var out = new MarksWriter(store)) {
+      List<Layer> layers = new ArrayList<>();
+      Map<String, Integer> sections = new HashMap<>();
+      var samples = new BitSet();
+      for (TrackChoice runs : holders.all()) {
+        int section = sections.merge(runs.getTrack(), 1, Integer::sum);
+        layers.add(new Layer(runs.getTrack(), section, runs, TrackHolders.all(runs)));
+        samples.or(layers.getLast().samples());
+        out.setHolders(runs.getTrack(), section, runs);
+      }
+      var builder = new MarksBuilder(regions, out);
+      for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
+        builder.markFamily(key, text.family(key).blocks(), samples, layers, earlier);
+      }
+      return out.finish();
+    }
+  }
+
+  private void markFamily(
+      int key, List<Block> blocks, BitSet samples, List<Layer> layers, MarksIndex earlier) {
+    Map<String, Usual> usuals = new HashMap<>();
+    for (int next = samples.nextSetBit(0);
+        next >= 0;
+        next = samples.nextSetBit(next + SAMPLES_A_BLOCK)) {
+      int first = next;
+      IntPredicate wanted = id -> id >= first && id - first < SAMPLES_A_BLOCK && samples.get(id);
+      List<TiledBin> decoded = new ArrayList<>();
+      blocks.forEach(
+          block -> decoded.addAll(block.decode(lane -> wanted.test(block.sample(lane)))));
+      decoded.sort(Comparator.comparingInt(TiledBin::sample));
+      bins.clear();
+      tiles.clear();
+      decoded.forEach(this::cut);
+      for (Layer layer : decoded.isEmpty() ? List.<Layer>of() : layers) {
+        markLayer(
+            key,
+            layer,
+            usuals.computeIfAbsent(layer.track(), track -> new Usual(earlier.of(track).apply(key))),
+            decoded.getFirst().sample(),
+            decoded.getLast().sample());
+      }
+    }
+  }
+
+  private static long id(int sample, int ordinal) {
+    return (long) sample << Integer.SIZE | ordinal;
+  }
+
+  private void cut(TiledBin tiled) {
+    Bin bin = tiled.bin();
+    var itsRegions = new BinRegions(bin);
+    bins.put(id(tiled.sample(), bin.ordinal()), itsRegions);
+    int ownedStart =
+        (int) (bin.flipped() ? bin.textEnd() - bin.end() : bin.start() - bin.textStart());
+    // Only these windows can hold a short match that the bin owns.
+    int from = ownedStart - Bases.WINDOW + 1;
+    int to = ownedStart + (int) (bin.end() - bin.start());
+    tiled.forEachSpan(
+        (position, offset, starts, inserted) -> {
+          for (int at = position, end; at < position + starts; at = end) {
+            int place = (offset + at - position) % Marks.WORD_BASES;
+            end = Math.min(position + starts, at + Marks.WORD_BASES - place);
+            end = Math.min(end, at < from ? from : at < to ? to : end);
+            Stretch.Use use =
+                inserted
+                    ? Stretch.Use.INSERTED
+                    : at < from || at >= to ? Stretch.Use.FLANK : Stretch.Use.OWNED;
+            stretchesOf((offset + at - position) / Marks.WORD_BASES)
+                .add(
+                    new Stretch(
+                        tiled.sample(), itsRegions, place, place + end - at - 1, at - place, use));
+          }
+        });
+  }
+
+  private List<Stretch> stretchesOf(int tile) {
+    List<Stretch> stretches = tiles.get(tile);
+    if (stretches == null) {
+      stretches = new ArrayList<>();
+      tiles.put(tile, stretches);
+    }
+    return stretches;
+  }
+
+  private void markLayer(int key, Layer layer, Usual usual, int firstSample, int lastSample) {
+    int first = layer.samples().nextSetBit(firstSample);
+    int last = layer.samples().previousSetBit(lastSample);
+    if (first < 0 || first > last) {
+      return;
+    }
+    for (var bin : bins.values()) {
+      bin.value.clear();
+    }
+    regions.forEachList(
+        key,
+        layer.runs(),
+        first,
+        last,
+        list -> {
+          BinRegions bin = bins.get(id(list.sample(), list.ordinal()));
+          if (bin != null) {
+            bin.set(list);
+          }
+        });
+    boolean holdAll = layer.samples().nextClearBit(firstSample) > lastSample;
+    SortedMap<Integer, List<Stretch>> held = new TreeMap<>();
+    for (var tile : tiles) {
+      held.put(
+          tile.key,
+          holdAll
+              ? tile.value
+              : tile.value.stream().filter(s -> layer.samples().get(s.sample())).toList());
+    }
+    extendUsual(key, layer.track(), held, usual);
+    out.startBlock(first, last);
+    held.forEach(
+        (tile, stretches) ->
+            out.addTile(tile, marker.findExceptions(stretches, usual.of(tile), entries), entries));
+    out.endBlock(layer.track(), layer.section(), key, 0);
+  }
+
+  private void extendUsual(
+      int key, String track, SortedMap<Integer, List<Stretch>> held, Usual usual) {
+    int fixedEnd = usual.fixedEnd;
+    out.startBlock(0, 0);
+    for (var tile : held.tailMap(fixedEnd / Marks.WORD_BASES).entrySet()) {
+      int tileStart = tile.getKey() * Marks.WORD_BASES;
+      int end = tileStart + tile.getValue().stream().mapToInt(s -> s.last() + 1).max().orElse(0);
+      if (end > Math.max(fixedEnd, tileStart)) {
+        MarkList added = marker.chooseUsual(tile.getValue(), Math.max(0, fixedEnd - tileStart));
+        for (int i = 0; i < added.size(); i++) {
+          usual.of(tile.getKey()).join(added.get(i));
+          entries.add(MarksWriter.entry(added.get(i), 0));
+        }
+        out.addTile(tile.getKey(), added.cells(), entries);
+        usual.fixedEnd = end;
+      }
+    }
+    out.endBlock(track, MarksWriter.USUAL, key, usual.fixedEnd > fixedEnd ? usual.fixedEnd : 0);
+  }
+}
