@@ -62,12 +62,13 @@ class ArchitectureTest {
     forbid(List.of("tools.client"), packages(List.of("cluster", "query", "ingest", "server")));
   }
 
+  /** Time services slew the system's, and a simulation must be able to pass its own. */
   @Test
-  void leasesAreNotTimedByAClockThatTimeServicesSlew() {
+  void leasesAndScattersUseOnlyTheClockThatTheyAreGiven() {
     noClasses()
         .that()
         .haveNameMatching(
-            ".*catalog\\.(lease\\..*|node\\.(Watch|Voter(Calls|Replies)|PeerService|Reports))")
+            ".*catalog\\.(lease\\..*|node\\.(Watch|Voter(Calls|Replies)|NewsService|Reports|Follower))|.*gateway\\.(Scatter|Call|NodeLink|NeededRange)")
         .should()
         .accessTargetWhere(target(name("nanoTime")))
         .check(SOURCE);

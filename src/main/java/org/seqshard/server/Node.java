@@ -96,7 +96,7 @@ public final class Node implements Closeable {
     catalog = new ClusterCatalog(setup.catalogConfig(), peers, store::has);
     parts.register(catalog::close);
 
-    var shard = new ShardService(store);
+    var shard = new ShardService(store, peers.health());
     parts.register(shard::close);
     var copies = new FileCopy(addresses.name(), store, peers, catalog::isUp);
     loads = new Loads(catalog, peers, store, folder.resolve("uploads"), copies);

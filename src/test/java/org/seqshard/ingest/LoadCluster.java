@@ -38,6 +38,7 @@ import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.cluster.replica.FileService;
@@ -131,7 +132,7 @@ public final class LoadCluster implements AutoCloseable {
       this.nextRun = () -> new Node(name, port, folder, mostDirect);
       this.copy = new FileCopy(name, store, peers, view::isUp);
       this.loads = new Loads(view, peers, store, scratch, copy, mostDirect);
-      this.shard = new ShardService(store);
+      this.shard = new ShardService(store, Rumours.NONE);
       this.gateway = new Gateway(view, peers, shard);
       // A closed server keeps its port until Netty next selects.
       Ports.requireFree(port);

@@ -1,12 +1,11 @@
 package org.seqshard.cluster.net;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
+import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -16,25 +15,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 
 /** One connection to each node that is called, made on first use. Thread-safe. */
-public class Peers implements AutoCloseable {
-  private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(100);
-  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
-
-  /** As long as Netty gives TLS. */
-  private static final Duration HANDSHAKE_LIMIT = Duration.ofSeconds(10);
-
+public class Peers implements Network, AutoCloseable {
   private static final int LOOKS_PER_LIMIT = 5;
-
-  /** The least that gRPC allows. */
-  private static final int KEEP_ALIVE_SECONDS = 10;
-
   private static final Executor NAME_LOOK_UPS = Thread::startVirtualThread;
 
   private final Security security;
+  private final Health health = new Health(this);
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
   private final ScheduledFuture<?> watch;
@@ -43,7 +35,7 @@ public class Peers implements AutoCloseable {
       ManagedChannel channel, AtomicLong triedNanos, AtomicInteger looksConnecting) {}
 
   public Peers(Security security) {
-    this(security, HANDSHAKE_LIMIT);
+    this(security, Duration.ofNanos(Timing.HANDSHAKE));
   }
 
   Peers(Security security, Duration handshakeLimit) {
@@ -69,26 +61,41 @@ public class Peers implements AutoCloseable {
     }
   }
 
-  /**
-   * The channel to a node, whose name is its host:port. Ask again for each call rather than keep
-   * it: asking is what tries a broken connection again, where gRPC would back off for minutes.
-   */
+  @Override
+  public Clock clock() {
+    return SystemClock.OF_PROCESS;
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return ThreadLocalRandom.current();
+  }
+
+  @Override
+  public Health health() {
+    return health;
+  }
+
+  @Override
+  public Deadline deadline(long nanos) {
+    return Deadline.after(nanos, NANOSECONDS);
+  }
+
+  /** Asking is what tries a broken connection again, where gRPC would back off for minutes. */
+  @Override
   public Channel channel(String node) {
     Connection connection = connections.computeIfAbsent(node, this::connect);
     if (connection.channel().getState(false) == ConnectivityState.TRANSIENT_FAILURE) {
       long now = System.nanoTime();
       long tried = connection.triedNanos().get();
-      if (now - tried > RECONNECT_NANOS && connection.triedNanos().compareAndSet(tried, now)) {
+      if (now - tried > Timing.RETRY_GAP && connection.triedNanos().compareAndSet(tried, now)) {
         connection.channel().enterIdle();
       }
     }
     return connection.channel();
   }
 
-  /**
-   * Gives later calls a new connection. After a partition, TCP can take as long again to revive the
-   * old one.
-   */
+  @Override
   public void reconnect(String node) {
     Connection connection = connections.get(node);
     if (connection != null && isConnected(node)) {
@@ -96,6 +103,7 @@ public class Peers implements AutoCloseable {
     }
   }
 
+  @Override
   public boolean isConnected(String node) {
     Connection connection = connections.get(node);
     return connection != null && connection.channel().getState(false) == ConnectivityState.READY;
@@ -109,14 +117,14 @@ public class Peers implements AutoCloseable {
             .overrideAuthority(Security.NODE_NAME)
             .channelType(NioSocketChannel.class)
             .eventLoopGroup(NetworkThreads.GROUP)
-            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) (Timing.CONNECT / Timing.MILLI))
             .directExecutor()
             .offloadExecutor(NAME_LOOK_UPS)
             .proxyDetector(_ -> null)
             .disableRetry()
             .disableServiceConfigLookUp()
-            .keepAliveTime(KEEP_ALIVE_SECONDS, SECONDS)
-            .keepAliveTimeout(KEEP_ALIVE_SECONDS, SECONDS)
+            .keepAliveTime(Timing.KEEP_ALIVE, NANOSECONDS)
+            .keepAliveTimeout(Timing.KEEP_ALIVE_ANSWER, NANOSECONDS)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
             .intercept(new IdleRace(), new Protocol())

@@ -12,7 +12,7 @@ import java.lang.invoke.MethodHandle;
  * The machine's own count of time. {@link System#nanoTime} is slewed with the date, by up to 8.3%
  * under chrony, so two nodes' could differ by 18%, where leases allow 1%.
  */
-public final class RawTime {
+final class RawTime {
   /** The same number on Linux and macOS. */
   private static final int CLOCK_MONOTONIC_RAW = 4;
 
@@ -27,7 +27,7 @@ public final class RawTime {
   private RawTime() {}
 
   /** Only differences between two readings have a meaning. */
-  public static long nanos() {
+  static long nanos() {
     long[] secondsAndNanos = new long[2];
     int failed;
     try {

@@ -42,6 +42,7 @@ public final class RpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .intercept(new Protocol());
+    builder.addService(new Pings());
     services.forEach(builder::addService);
     try {
       return new RpcServer(builder.build().start());

@@ -1,7 +1,6 @@
 package org.seqshard.query.gateway;
 
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -24,15 +23,20 @@ final class Call {
   private final NodeLink node;
   private final List<NeededRange> needs;
   private final boolean relayed;
-  private final Queue<Event> events;
+  private final Inbox events;
   private final Pipe pipe;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
+  private volatile long endNanos;
+  private volatile long busyNanos;
+  private volatile boolean answered;
+  private boolean isLong;
   private long workNanos;
   private boolean timed;
   private long number;
   private boolean overdue;
 
-  Call(NodeLink node, List<NeededRange> needs, boolean relayed, Queue<Event> events) {
+  Call(NodeLink node, List<NeededRange> needs, boolean relayed, Inbox events, long now) {
+    this.startNanos = now;
     this.node = node;
     this.needs = needs;
     this.relayed = relayed;
@@ -58,17 +62,37 @@ final class Call {
     pipe.makeRoom(number);
   }
 
-  void cancel() {
-    noteDelay();
+  void cancel(long now) {
+    noteDelay(now);
     pipe.cancel(number);
   }
 
   /** For a call that has ended, or that its query no longer waits for. */
-  void noteDelay() {
-    if (timed) {
-      long now = System.nanoTime();
-      node.delayed(now - startNanos - workNanos, now);
+  void noteDelay(long now) {
+    if (answered && timed && !isLong) {
+      node.delayed(endNanos - startNanos - busyNanos, now);
+    } else if (!answered
+        && !relayed
+        && !isLong
+        && (overdue || timed)
+        && now - startNanos > workNanos) {
+      // It would have taken longer still, so it can only count against its node.
+      node.peer().delayed(Math.max(now - startNanos - workNanos, node.delayNanos(now)), now);
     }
+  }
+
+  /** What its node's answer says that the work took, with the way there and back. */
+  long neededNanos() {
+    return busyNanos + (node.isOwn() ? 0 : node.peer().roundTripNanos());
+  }
+
+  /** Whether its node has reported that it is at work on it, and has been for long. */
+  boolean isLong() {
+    return isLong;
+  }
+
+  void markLong() {
+    isLong = true;
   }
 
   /** The CPU time that it is expected to take. */
@@ -111,6 +135,11 @@ final class Call {
       var code = ErrorCode.valueOf(answer.getErrorCode());
       failed(new SeqshardException(code, answer.getErrorMessage()));
       return;
+    }
+    if (answer.getEnd()) {
+      endNanos = node.network().clock().nanos();
+      busyNanos = answer.getBusyNanos();
+      answered = true;
     }
     events.add(new Replied(this, answer.getReply()));
     if (answer.getEnd()) {

@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
-import java.util.function.DoubleConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
-import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Network;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.engine.Dataset;
@@ -36,19 +36,18 @@ public final class Gateway {
   private final ShardService ownShard;
   private final int maxFanOut;
   private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
-  private final HedgeBudget hedges = new HedgeBudget();
   private final KnownChroms knownChroms = new KnownChroms();
   private volatile @Nullable Layout lastLayout;
 
-  public Gateway(Catalog catalog, Peers peers, ShardService ownShard) {
-    this(catalog, peers, ownShard, MAX_FAN_OUT);
+  public Gateway(Catalog catalog, Network network, ShardService ownShard) {
+    this(catalog, network, ownShard, MAX_FAN_OUT);
   }
 
-  Gateway(Catalog catalog, Peers peers, ShardService ownShard, int maxFanOut) {
+  Gateway(Catalog catalog, Network network, ShardService ownShard, int maxFanOut) {
     this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;
-    this.shared = new NodeLink.Shared(peers);
+    this.shared = new NodeLink.Shared(network);
     this.maxFanOut = maxFanOut;
   }
 
@@ -57,24 +56,21 @@ public final class Gateway {
     return new PartialSumService(this);
   }
 
-  /**
-   * The engine of one query, which reads the state's files as the dataset's version shows them.
-   *
-   * @param charge is told the CPU nanoseconds that each step is about to cost the cluster, on the
-   *     query's thread; it may wait or throw
-   */
+  /** The engine of one query, which reads the state's files as the dataset's version shows them. */
   public ClusterEngine engine(
       CatalogState state,
       Dataset dataset,
       Search search,
       Cancellation cancellation,
-      DoubleConsumer charge) {
+      Account account) {
     state.requireMigrated();
     Layout layout = layout(state);
-    Scatter.Context context = context(layout, dataset, cancellation, MissingRanges::error);
+    Scatter.Context context =
+        context(layout, dataset, cancellation, account::queued, MissingRanges::error);
     return new ClusterEngine(
         dataset,
-        new ScanRunner(layout, dataset, state.settings().getStride(), search, context, charge),
+        new ScanRunner(
+            layout, dataset, state.settings().getStride(), search, context, account::charge),
         new Directories(layout, context),
         knownChroms);
   }
@@ -93,7 +89,8 @@ public final class Gateway {
     Layout layout = layout(state);
     Scatter.rollCall(
         layout.routes().toList(),
-        context(layout, state.dataset(), new Cancellation(), MissingRanges::withoutMajority),
+        context(
+            layout, state.dataset(), new Cancellation(), _ -> {}, MissingRanges::withoutMajority),
         left);
   }
 
@@ -101,21 +98,24 @@ public final class Gateway {
       Layout layout,
       Dataset dataset,
       Cancellation cancellation,
+      LongConsumer queued,
       BiFunction<List<Route>, Example, SeqshardException> error) {
     var directories = new Directories(layout, direct(cancellation));
     return new Scatter.Context(
-        hedges,
+        shared,
         maxFanOut,
         cancellation,
+        queued,
         routes -> error.apply(routes, Example.find(dataset, directories)));
   }
 
   /** For work that is itself part of a scatter: it uses no relay, and looks up no loci. */
   Scatter.Context direct(Cancellation cancellation) {
     return new Scatter.Context(
-        hedges,
+        shared,
         Integer.MAX_VALUE,
         cancellation,
+        _ -> {},
         routes -> MissingRanges.error(routes, Example.NONE));
   }
 

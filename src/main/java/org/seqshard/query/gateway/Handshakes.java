@@ -1,9 +1,8 @@
 package org.seqshard.query.gateway;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.HashMap;
 import java.util.Map;
+import org.seqshard.cluster.net.Timing;
 
 /**
  * Limits the connections that a gateway is making at once. Each costs its network thread
@@ -14,14 +13,11 @@ final class Handshakes {
   /** For connections that a query waits for. Those made ahead of need may take half. */
   static final int MOST = 8;
 
-  /** A node that is silent this long gives up its place, or a few dead ones would hold them all. */
-  private static final long PLACE_NANOS = SECONDS.toNanos(1);
-
   private final Map<NodeLink, Long> startNanos = new HashMap<>();
 
-  /** Both methods take the time by a clock that stands still while this process is deaf. */
+  /** Both methods take the time by a clock that stands still while this process is stalled. */
   synchronized boolean hasRoom(boolean awaited, long listenedNanos) {
-    startNanos.values().removeIf(start -> listenedNanos - start > PLACE_NANOS);
+    startNanos.values().removeIf(start -> listenedNanos - start > Timing.HANDSHAKE_PLACE);
     return startNanos.size() < (awaited ? MOST : MOST / 2);
   }
 

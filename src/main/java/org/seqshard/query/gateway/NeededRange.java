@@ -1,8 +1,5 @@
 package org.seqshard.query.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,24 +8,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.RangeRead;
 
 /** One range that a query needs, and how far the query has got with it. Not thread-safe. */
 final class NeededRange {
-  private static final long RETRY_GAP_NANOS = MILLISECONDS.toNanos(100);
-
-  /** Long enough to reconnect to a node that has just come back. */
-  private static final long REFUSED_NANOS = SECONDS.toNanos(1);
-
-  private static final long SILENT_NANOS = SECONDS.toNanos(5);
-
-  /** While some replicas are yet to be tried, as handshakes are limited. */
-  private static final long UNTRIED_NANOS = SECONDS.toNanos(20);
-
   /** A longer gap between two looks is this node's own delay. */
-  private static final long LONGEST_LOOK_NANOS = MILLISECONDS.toNanos(50);
+  private static final long LONGEST_LOOK_NANOS = 2 * Scatter.LONGEST_WAIT_NANOS;
 
   /** The refusal is what the replica last said, if it has the files but did not do the work. */
   private record Failures(int count, long lastNanos, @Nullable SeqshardException refusal) {}
@@ -75,7 +63,7 @@ final class NeededRange {
 
   /** Whether no replica is answering at the moment. */
   boolean stuck() {
-    return stuck && !done && (silentNanos > 0 || waitedNanos > SILENT_NANOS);
+    return stuck && !done && (silentNanos > 0 || waitedNanos > Timing.LOST_IF_SILENT);
   }
 
   /** What is still to be read. */
@@ -127,7 +115,7 @@ final class NeededRange {
   /** Whether a call may go to this replica now. */
   boolean mayTry(NodeLink replica, long now) {
     Failures failed = failures.get(replica);
-    return callTo(replica) == null && (failed == null || now - failed.lastNanos > RETRY_GAP_NANOS);
+    return callTo(replica) == null && (failed == null || now - failed.lastNanos > Timing.RETRY_GAP);
   }
 
   int failures(NodeLink replica) {
@@ -141,7 +129,7 @@ final class NeededRange {
     boolean allTried = true;
     for (NodeLink replica : route.replicas()) {
       Call call = callTo(replica);
-      boolean working = call != null && call.overNanos(RETRY_GAP_NANOS, now);
+      boolean working = call != null && call.overNanos(Timing.RETRY_GAP, now);
       boolean failed = failures(replica) > 0 && !working;
       if (!replica.suspect(now) && !failed) {
         if (replica.connected()) {
@@ -158,9 +146,9 @@ final class NeededRange {
     refusedNanos = stuck && allFailed ? refusedNanos + step : 0;
     lookedNanos = now;
     stuck = true;
-    return refusedNanos > REFUSED_NANOS
-        || silentNanos > SILENT_NANOS
-        || waitedNanos > UNTRIED_NANOS;
+    return refusedNanos > Timing.LOST_IF_REFUSED
+        || silentNanos > Timing.LOST_IF_SILENT
+        || waitedNanos > Timing.LOST_IF_UNREACHED;
   }
 
   private @Nullable Call callTo(NodeLink replica) {

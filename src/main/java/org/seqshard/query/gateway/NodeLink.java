@@ -1,66 +1,49 @@
 package org.seqshard.query.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.cluster.net.Peers;
-import org.seqshard.cluster.net.StallClock;
+import org.seqshard.cluster.net.Network;
+import org.seqshard.cluster.net.Peer;
 import org.seqshard.wire.RelayGrpc;
 import org.seqshard.wire.ShardGrpc;
 
 /**
- * What this gateway has heard from one node. A node answers pings on its network thread, so a ping
- * tells a node that is working hard from one that is paused or cut off. Thread-safe.
+ * This gateway's streams to one node. What they show goes to the node's {@link Peer}. Thread-safe.
  */
-final class NodeLink {
-  /** A ping unanswered for this many times the patience makes a node suspect. */
-  private static final int SILENCE = 3;
-
-  /** After this much silence the connection is given up, since TCP may be backing off. */
-  private static final long GIVE_UP_NANOS = SECONDS.toNanos(2);
-
-  /** Cold nodes that all connect at once need seconds, and starting again only adds to that. */
-  private static final long GIVE_UP_NEW_NANOS = SECONDS.toNanos(10);
-
-  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
-
-  /** A node that was slow and is then avoided gets another try after a few of these. */
-  private static final double FORGET_NANOS = SECONDS.toNanos(2);
-
+final class NodeLink implements Peer.Line {
   /** What all links of one gateway share. */
-  record Shared(Peers peers, UsualDelay usual, Handshakes handshakes) {
-    Shared(Peers peers) {
-      this(peers, new UsualDelay(), new Handshakes());
+  record Shared(Network network, Handshakes handshakes, HedgeBudget hedges) {
+    Shared(Network network) {
+      this(network, new Handshakes(), new HedgeBudget(network.health().usual()));
     }
   }
 
-  private final String name;
-  private final Peers peers;
-  private final UsualDelay usual;
+  private final Network network;
+  private final Peer peer;
   private final Handshakes handshakes;
   private final BooleanSupplier upInCatalog;
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
   private @Nullable Pipe relayPipe;
-  private volatile long pingedNanos = listened(System.nanoTime()) - PING_GAP_NANOS;
-  private volatile boolean pinging;
-  private volatile boolean unreachable;
-  private volatile long lastDelayNanos;
-  private volatile long delayedNanos = System.nanoTime();
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
   NodeLink(
       String name, Shared shared, BooleanSupplier upInCatalog, Pipe.@Nullable Opener ownShard) {
-    this.name = name;
-    this.peers = shared.peers;
-    this.usual = shared.usual;
+    this.network = shared.network;
+    this.peer = network.health().of(name);
     this.handshakes = shared.handshakes;
     this.upInCatalog = upInCatalog;
     this.ownShard = ownShard;
+  }
+
+  Peer peer() {
+    return peer;
+  }
+
+  Network network() {
+    return network;
   }
 
   boolean isOwn() {
@@ -72,8 +55,10 @@ final class NodeLink {
     if (pipe == null || pipe.broken()) {
       pipe =
           new Pipe(
-              this, ownShard != null ? ownShard : ShardGrpc.newStub(peers.channel(name))::read);
+              this,
+              ownShard != null ? ownShard : ShardGrpc.newStub(network.channel(peer.name()))::read);
       shardPipe = pipe;
+      peer.use(this);
       // The first call may be a long one, and only an answer shows that the handshake is over.
       pipe.ping();
     }
@@ -82,7 +67,7 @@ final class NodeLink {
 
   synchronized Pipe relayPipe() {
     if (relayPipe == null || relayPipe.broken()) {
-      relayPipe = new Pipe(this, RelayGrpc.newStub(peers.channel(name))::gather);
+      relayPipe = new Pipe(this, RelayGrpc.newStub(network.channel(peer.name()))::gather);
     }
     return relayPipe;
   }
@@ -108,7 +93,8 @@ final class NodeLink {
   /** Connects ahead of need, if few handshakes are under way. */
   void connectSoon(long now) {
     if (!hasPipe() && upInCatalog() && handshakes.hasRoom(false, listened(now))) {
-      ping(now);
+      peer.use(this);
+      peer.ping(now);
     }
   }
 
@@ -129,82 +115,66 @@ final class NodeLink {
 
   /** How much longer than their work its calls have taken lately. */
   long delayNanos(long now) {
-    return (long) (lastDelayNanos * Math.exp(Math.min(0, delayedNanos - now) / FORGET_NANOS));
+    return peer.delayNanos(now);
   }
 
-  /** A race between two of these loses one sample, which does no harm. */
   void delayed(long nanos, long now) {
-    lastDelayNanos = (3 * delayNanos(now) + Math.max(0, nanos)) / 4;
-    delayedNanos = now;
+    peer.delayed(nanos, now);
     if (!isOwn()) {
-      usual.add(nanos);
+      network.health().usual().add(nanos);
     }
   }
 
-  long patienceNanos() {
-    return usual.patienceNanos();
-  }
-
   void heard(boolean first) {
-    pinging = false;
-    unreachable = false;
+    peer.heard();
     if (first) {
+      peer.opened();
       handshakes.ended(this);
     }
   }
 
   void failed() {
-    unreachable = true;
-    pinging = false;
+    peer.failed();
     handshakes.ended(this);
   }
 
   /** Whether the node seems gone. Asking keeps pings going, so a node that returns is noticed. */
   boolean suspect(long now) {
-    if (hopeless(now)) {
-      giveUp(now);
-    }
-    if (unreachable) {
+    boolean suspect = peer.isSuspect(now);
+    if (peer.hasFailed()) {
       if (hasPipe()) {
-        ping(now);
+        peer.ping(now);
       } else {
         connectSoon(now);
       }
-      return true;
     }
-    return silentFor(SILENCE * patienceNanos(), now);
+    return suspect;
   }
 
-  private boolean hopeless(long now) {
-    return silentFor(connected() ? GIVE_UP_NANOS : GIVE_UP_NEW_NANOS, now);
+  private long listened(long now) {
+    return network.clock().listened(now);
   }
 
-  private boolean silentFor(long nanos, long now) {
-    return pinging && listened(now) - pingedNanos > nanos;
+  @Override
+  public boolean isOpen() {
+    return connected();
   }
 
-  private static long listened(long now) {
-    return now - StallClock.nanos();
-  }
-
-  private synchronized void giveUp(long now) {
-    if (hopeless(now)) {
-      failed();
-      Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
-      peers.reconnect(name);
-    }
-  }
-
-  /** Asks for a sign of life, unless one was asked for a moment ago. */
-  void ping(long now) {
-    if (!pinging && listened(now) - pingedNanos >= PING_GAP_NANOS) {
-      pingedNanos = listened(now);
-      pinging = true;
-      Pipe pipe = connect(now);
+  @Override
+  public void ping() {
+    boolean opens = !hasPipe();
+    Pipe pipe = connect(network.clock().nanos());
+    if (!opens) {
       pipe.ping();
-      if (pipe.broken()) {
-        failed();
-      }
     }
+    if (pipe.broken()) {
+      failed();
+    }
+  }
+
+  @Override
+  public synchronized void abandon() {
+    handshakes.ended(this);
+    Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
   }
 }

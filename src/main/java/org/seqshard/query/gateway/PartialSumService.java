@@ -3,6 +3,7 @@ package org.seqshard.query.gateway;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.List;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.RowBatch;
@@ -32,6 +33,7 @@ final class PartialSumService extends RelayGrpc.RelayImplBase {
   public StreamObserver<ShardAsk> gather(StreamObserver<ShardAnswer> answers) {
     return new Conversation(
         answers,
+        Rumours.NONE,
         (request, replies) ->
             replies.serve(
                 Thread::startVirtualThread,

@@ -48,7 +48,11 @@ final class Pipe {
   /** Returns the call's number. The call is always ended, if only because the pipe broke. */
   synchronized long start(Call call, ShardRequest request) {
     calls.put(++lastCall, call);
-    send(ShardAsk.newBuilder().setCall(lastCall).setRequest(request));
+    send(
+        ShardAsk.newBuilder()
+            .setCall(lastCall)
+            .setRequest(request)
+            .addAllRumours(node.network().health().tell()));
     if (broken) {
       endAll();
     }
@@ -102,6 +106,7 @@ final class Pipe {
       boolean first = !heard;
       heard = true;
       node.heard(first);
+      node.network().health().hear(answer.getRumoursList());
       Call call = answer.getEnd() ? calls.remove(answer.getCall()) : calls.get(answer.getCall());
       if (call != null) {
         call.answered(answer);

@@ -1,8 +1,5 @@
 package org.seqshard.query.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,11 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.net.Clock;
+import org.seqshard.cluster.net.Timing;
+import org.seqshard.cluster.net.UsualDelay;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -28,15 +27,19 @@ import org.seqshard.wire.ShardRequest;
  * Sends an errand to replicas and hands on their replies, so that each part of each range comes
  * exactly once however often it was asked for. Used by one thread.
  *
- * <p>A range is asked of another replica when its call fails, when its node stops answering pings,
- * and, within the hedge budget, when its call is slow or lags far behind the others.
+ * <p>A range is asked of another replica when its call fails, when its node is suspect, and, within
+ * the hedge budget, when its call is {@link Stragglers late}.
+ *
+ * <p>It is a state machine: {@link #poll} never blocks, and {@link #next} adds the waiting.
  */
 final class Scatter implements AutoCloseable {
-  private static final long WATCH_NANOS = MILLISECONDS.toNanos(10);
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(20);
+  /** Cancellation and suspicion are noticed no later than this. */
+  static final long LONGEST_WAIT_NANOS = 50 * Timing.MILLI;
 
-  /** However soon the other calls end, one is given this long. */
-  private static final long LEAST_LAG_NANOS = MILLISECONDS.toNanos(12);
+  private static final long SHORTEST_WAIT_NANOS = 2 * Timing.MILLI;
+
+  /** While something is amiss, the next look comes after this part of the scatter's age. */
+  private static final int LOOKS_PER_AGE = 4;
 
   /** Each open stream may have a few batches waiting here. */
   private static final int MAX_STREAMS = 16;
@@ -49,53 +52,104 @@ final class Scatter implements AutoCloseable {
           ErrorCode.OVERLOADED,
           ErrorCode.INTERNAL);
 
-  /** What a scatter shares with the other scatters of its query. */
+  /**
+   * What a scatter shares with the other scatters of its query.
+   *
+   * @param queued is told for how many nanoseconds each scatter stood in queues
+   */
   record Context(
-      HedgeBudget hedges,
+      NodeLink.Shared shared,
       int maxFanOut,
       Cancellation cancellation,
+      LongConsumer queued,
       Function<List<Route>, SeqshardException> unavailable) {}
 
   private final RangeWork errand;
   private final Context context;
+  private final Clock clock;
+  private final HedgeBudget hedges;
   private final Map<Integer, NeededRange> open = new HashMap<>();
   private final SequencedSet<Call> calls = new LinkedHashSet<>();
-  private final BlockingQueue<Call.Event> events = new LinkedBlockingQueue<>();
-
-  private final long startNanos = System.nanoTime();
-  private final int firstCalls;
-
-  private long watchNanos = startNanos + SLOW_NANOS;
-
-  /** The age at which a call lags; known once three quarters of the first calls have ended. */
-  private long lagNanos = Long.MAX_VALUE;
+  private final Inbox events = new Inbox();
+  private final Stragglers stragglers;
+  private final long startNanos;
+  private long lookNanos;
+  private long neededNanos;
+  private boolean lookPutOff;
 
   Scatter(RangeWork errand, Context context) {
     this.errand = errand;
     this.context = context;
+    this.clock = context.shared.network().clock();
+    this.hedges = context.shared.hedges();
+    this.startNanos = clock.nanos();
     errand.needs().forEach(need -> open.put(need.route().range().getId(), need));
     launch(errand.work().getScan().getCombine(), startNanos);
-    this.firstCalls = calls.size();
+    UsualDelay usual = context.shared.network().health().usual();
+    this.stragglers = new Stragglers(usual, calls.size());
+    this.lookNanos = startNanos + Math.min(usual.patienceNanos(), LONGEST_WAIT_NANOS);
   }
 
   /** The next reply that adds to the answer or to its cost; null once every range is ticked off. */
   @Nullable ShardReply next() {
-    while (!open.isEmpty()) {
+    ShardReply reply = poll();
+    while (reply == null && !isDone()) {
+      Thread waiter = Thread.currentThread();
+      events.onEvent(() -> LockSupport.unpark(waiter));
+      if (events.isEmpty()) {
+        LockSupport.parkNanos(this, waitNanos());
+      }
+      events.onEvent(null);
+      if (waiter.isInterrupted()) {
+        throw new SeqshardException(ErrorCode.CANCELLED, "The query was interrupted.");
+      }
+      reply = poll();
+    }
+    return reply;
+  }
+
+  /**
+   * Like {@link #next}, but also null if there is nothing to do before an event or the wait's end.
+   */
+  @Nullable ShardReply poll() {
+    while (!isDone()) {
       context.cancellation.check();
-      switch (poll()) {
-        case null -> {}
+      switch (events.poll()) {
+        case null -> {
+          long now = clock.nanos();
+          if (now - lookNanos < 0) {
+            return null;
+          }
+          lookUnlessStalled(now);
+        }
         case Call.Ended ended -> ended(ended.call(), ended.error());
         case Call.Replied(Call call, ShardReply reply) -> {
           if (errand.streams() && reply.hasRows()) {
             call.readOn();
           }
-          if (reply.getSpentNanos() > 0 || take(call, reply)) {
+          if (reply.getSpentNanos() > 0) {
+            call.markLong();
+            return reply;
+          }
+          if (take(call, reply)) {
             return reply;
           }
         }
       }
     }
     return null;
+  }
+
+  boolean isDone() {
+    return open.isEmpty();
+  }
+
+  long waitNanos() {
+    return lookNanos - clock.nanos();
+  }
+
+  Inbox events() {
+    return events;
   }
 
   /** Returns once each of the ranges has a replica that can read it. */
@@ -107,8 +161,13 @@ final class Scatter implements AutoCloseable {
 
   /** Like the other, but it ends in this time, and then names the ranges that seem lost so far. */
   static void rollCall(List<Route> routes, Context context, Duration limit) {
-    CompletableFuture.delayedExecutor(limit.toNanos(), NANOSECONDS)
-        .execute(() -> context.cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));
+    context
+        .shared
+        .network()
+        .clock()
+        .after(
+            limit.toNanos(),
+            () -> context.cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));
     try (var scatter = roll(routes, context)) {
       try {
         while (scatter.next() != null) {}
@@ -128,22 +187,8 @@ final class Scatter implements AutoCloseable {
     return new Scatter(RangeWork.of(ShardRequest.newBuilder(), needs, 0), context);
   }
 
-  private Call.@Nullable Event poll() {
-    long now = System.nanoTime();
-    if (now - watchNanos >= 0 && events.isEmpty()) {
-      watch(now);
-      watchNanos = now + WATCH_NANOS;
-    }
-    try {
-      return events.poll(watchNanos - now, NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new SeqshardException(ErrorCode.CANCELLED, "The query was interrupted.", e);
-    }
-  }
-
   private boolean take(Call call, ShardReply reply) {
-    long now = System.nanoTime();
+    long now = clock.nanos();
     if (reply.getUnknownCount() + reply.getRefusedCount() > 0) {
       for (NeededRange need : stillOpen(reply.getUnknownList())) {
         need.sendFilesFromNowOn();
@@ -168,7 +213,10 @@ final class Scatter implements AutoCloseable {
         open.remove(need.route().range().getId());
       }
     }
-
+    neededNanos = Math.max(neededNanos, call.neededNanos());
+    if (isDone() && !errand.streams()) {
+      context.queued.accept(Math.max(0, now - startNanos - neededNanos));
+    }
     return true;
   }
 
@@ -178,11 +226,11 @@ final class Scatter implements AutoCloseable {
 
   private void ended(Call call, @Nullable SeqshardException error) {
     calls.remove(call);
-    call.noteDelay();
     if (error != null && !WORTH_ANOTHER_TRY.contains(error.code())) {
       throw error;
     }
-    long now = System.nanoTime();
+    long now = clock.nanos();
+    call.noteDelay(now);
     boolean leftOver = false;
     for (NeededRange need : call.needs()) {
       need.ended(call, error, now);
@@ -190,43 +238,52 @@ final class Scatter implements AutoCloseable {
     }
     if (leftOver || errand.streams()) {
       launch(false, now);
-    } else if (lagNanos == Long.MAX_VALUE && !calls.isEmpty() && 4 * calls.size() <= firstCalls) {
-      lagNanos = Math.max(LEAST_LAG_NANOS, (now - startNanos) * 3 / 2);
-      long lagsAt = calls.getLast().startNanos() + lagNanos;
-      if (lagsAt - watchNanos < 0) {
-        watchNanos = lagsAt;
-      }
+    }
+    if (!leftOver && stragglers.ended(call, now - startNanos)) {
+      lookNanos = now;
     }
   }
 
-  private void watch(long now) {
+  /** After a pause of this node's own, the answers are probably in its sockets. */
+  private void lookUnlessStalled(long now) {
+    lookPutOff = !lookPutOff && now - lookNanos > 2 * SHORTEST_WAIT_NANOS;
+    lookNanos = now + (lookPutOff ? SHORTEST_WAIT_NANOS : look(now));
+  }
+
+  /** Moves the calls that are late, and returns the time until the next may be. */
+  private long look(long now) {
+    long wait = LONGEST_WAIT_NANOS;
+    boolean amiss = false;
     for (Call call : calls) {
-      if (call.needs().stream().allMatch(NeededRange::done)) {
-        continue;
-      }
-      boolean quiet = call.overNanos(call.node().patienceNanos(), now);
-      if (quiet) {
-        call.node().ping(now);
-      }
-      if (!call.overdue() && ((quiet && call.node().suspect(now)) || worthHedging(call, now))) {
-        call.markOverdue();
+      if (!call.needs().stream().allMatch(NeededRange::done)) {
+        long age = now - call.startNanos();
+        long left = stragglers.pingNanos(call) - age;
+        if (left <= 0) {
+          call.node().peer().pingIfQuietFor(Math.min(age / 2, Timing.LONGEST_QUIET), now);
+        }
+        boolean gone = call.node().suspect(now) && left <= 0;
+        if (!call.overdue() && (gone || worthHedging(call, age))) {
+          call.markOverdue();
+        }
+        amiss |= left <= 0;
+        wait = left > 0 ? Math.min(wait, left) : wait;
       }
     }
     boolean lost = false;
     for (NeededRange need : open.values()) {
       lost |= need.lost(now);
+      amiss |= need.wantsCall();
     }
     if (lost) {
       throw givenUp();
     }
     launch(false, now);
+    return Math.max(
+        SHORTEST_WAIT_NANOS, amiss ? Math.min(wait, (now - startNanos) / LOOKS_PER_AGE) : wait);
   }
 
-  private boolean worthHedging(Call call, long now) {
-    return !errand.streams()
-        && !call.relayed()
-        && call.overNanos(Math.min(lagNanos, SLOW_NANOS + 4 * call.workNanos()), now)
-        && context.hedges.spend();
+  private boolean worthHedging(Call call, long age) {
+    return !errand.streams() && age >= stragglers.hedgeNanos(call) && hedges.spend();
   }
 
   /** Ranges that nobody answers for are named, whatever other ranges' replicas have said. */
@@ -250,7 +307,7 @@ final class Scatter implements AutoCloseable {
     if (mayRelay && byNode.size() > context.maxFanOut) {
       for (var group : Lists.partition(byNode, (int) Math.ceil(Math.sqrt(byNode.size())))) {
         List<NeededRange> needs = group.stream().flatMap(node -> node.getValue().stream()).toList();
-        start(new Call(group.getFirst().getKey(), needs, true, events));
+        start(new Call(group.getFirst().getKey(), needs, true, events, now));
       }
       return;
     }
@@ -258,19 +315,20 @@ final class Scatter implements AutoCloseable {
       if (errand.streams() && calls.stream().filter(c -> !c.overdue()).count() >= MAX_STREAMS) {
         return;
       }
-      start(new Call(node.getKey(), node.getValue(), false, events));
+      start(new Call(node.getKey(), node.getValue(), false, events, now));
     }
   }
 
   private void start(Call call) {
-    context.hedges.earn();
+    hedges.earn();
     calls.add(call);
     call.start(errand);
   }
 
   @Override
   public void close() {
-    calls.forEach(Call::cancel);
+    long now = clock.nanos();
+    calls.forEach(call -> call.cancel(now));
     calls.clear();
   }
 }

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardAsk;
 import org.seqshard.wire.ShardRequest;
@@ -13,10 +14,13 @@ import org.seqshard.wire.ShardRequest;
 public final class Conversation implements StreamObserver<ShardAsk> {
   private final StreamObserver<ShardAnswer> out;
   private final BiConsumer<ShardRequest, Replies> handler;
+  private final Rumours rumours;
   private final Map<Long, Replies> open = new ConcurrentHashMap<>();
 
   /** The handler is called on a network thread, and must not block. */
-  public Conversation(StreamObserver<ShardAnswer> out, BiConsumer<ShardRequest, Replies> handler) {
+  public Conversation(
+      StreamObserver<ShardAnswer> out, Rumours rumours, BiConsumer<ShardRequest, Replies> handler) {
+    this.rumours = rumours;
     this.out = out;
     this.handler = handler;
   }
@@ -28,7 +32,9 @@ public final class Conversation implements StreamObserver<ShardAsk> {
       return;
     }
     if (ask.hasRequest()) {
-      var replies = new Replies(ask.getCall(), this::send);
+      rumours.hear(ask.getRumoursList());
+      var replies =
+          new Replies(ask.getCall(), answer -> send(answer.addAllRumours(rumours.tell()).build()));
       open.put(ask.getCall(), replies);
       handler.accept(ask.getRequest(), replies);
       return;

@@ -55,6 +55,11 @@ final class Effort {
     }
   }
 
+  /** The CPU time so far, to within a millisecond for each thread. */
+  synchronized long spentNanos() {
+    return spentNanos;
+  }
+
   /** To be called before a wait. The next check takes a turn again. */
   static void standAside() {
     if (STINT.isBound()) {

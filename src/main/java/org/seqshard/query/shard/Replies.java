@@ -23,11 +23,12 @@ public final class Replies {
   private static final int WINDOW = 4;
 
   private final long call;
-  private final Consumer<ShardAnswer> out;
+  private final Consumer<ShardAnswer.Builder> out;
   private final Cancellation cancellation = new Cancellation();
   private final Semaphore room = new Semaphore(WINDOW);
+  private long busyNanos;
 
-  Replies(long call, Consumer<ShardAnswer> out) {
+  Replies(long call, Consumer<ShardAnswer.Builder> out) {
     this.call = call;
     this.out = out;
   }
@@ -48,7 +49,7 @@ public final class Replies {
   private void finish(Supplier<ShardReply> work) {
     try {
       cancellation.check();
-      out.accept(answer().setReply(work.get()).setEnd(true).build());
+      out.accept(answer().setReply(work.get()).setBusyNanos(busyNanos).setEnd(true));
     } catch (SeqshardException e) {
       fail(e.code(), e.getMessage());
     } catch (RuntimeException | Error e) {
@@ -59,7 +60,7 @@ public final class Replies {
   }
 
   private void fail(ErrorCode code, String message) {
-    out.accept(answer().setErrorCode(code.name()).setErrorMessage(message).setEnd(true).build());
+    out.accept(answer().setErrorCode(code.name()).setErrorMessage(message).setEnd(true));
   }
 
   private ShardAnswer.Builder answer() {
@@ -75,12 +76,17 @@ public final class Replies {
       }
       cancellation.check();
     }
-    out.accept(answer().setReply(reply).build());
+    out.accept(answer().setReply(reply));
   }
 
   /** Tells the gateway that the call has taken this much more CPU time. */
   public void spent(long nanos) {
     send(ShardReply.newBuilder().setSpentNanos(nanos).build());
+  }
+
+  /** Notes, for the last answer, how long the work would have taken with no waits. */
+  public void worked(long nanos) {
+    busyNanos = nanos;
   }
 
   void makeRoom() {

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.MemoryBudget;
@@ -48,6 +49,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   private final Semaphore longCalls = new Semaphore(MAX_REQUESTS / 3);
 
   private final OpenRanges ranges;
+  private final Rumours rumours;
   private final MemoryBudget memory;
   private final HeavyLane heavyLane = new HeavyLane(Runtime.getRuntime().availableProcessors());
   private final ExecutorService helpers =
@@ -64,11 +66,12 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           new SynchronousQueue<>(),
           Thread.ofPlatform().daemon().name("shard-", 0).factory());
 
-  public ShardService(FileStore store) {
-    this(store, MemoryBudget.OF_SHARDS);
+  public ShardService(FileStore store, Rumours rumours) {
+    this(store, rumours, MemoryBudget.OF_SHARDS);
   }
 
-  ShardService(FileStore store, MemoryBudget memory) {
+  ShardService(FileStore store, Rumours rumours, MemoryBudget memory) {
+    this.rumours = rumours;
     this.memory = memory;
     this.ranges = new OpenRanges(store);
   }
@@ -83,7 +86,9 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   @Override
   public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
     return new Conversation(
-        answers, (request, replies) -> replies.serve(threads, () -> read(request, replies)));
+        answers,
+        rumours,
+        (request, replies) -> replies.serve(threads, () -> read(request, replies)));
   }
 
   private ShardReply read(ShardRequest request, Replies replies) {
@@ -143,10 +148,12 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           isLong.set(true);
           replies.spent(nanos);
         };
+    var effort = new Effort(heavyLane, replies.cancellation(), report);
+    int cores = Math.clamp(heavyLane.freeTurns(), 1, targets.size());
     try {
-      return answer(
-          request, targets, replies, new Effort(heavyLane, replies.cancellation(), report));
+      return answer(request, targets, replies, effort);
     } finally {
+      replies.worked(effort.spentNanos() / cores);
       longCalls.release(isLong.get() ? 1 : 0);
     }
   }

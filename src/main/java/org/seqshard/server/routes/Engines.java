@@ -1,11 +1,11 @@
 package org.seqshard.server.routes;
 
 import java.nio.file.Path;
-import java.util.function.DoubleConsumer;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.common.engine.LocusEngine;
+import org.seqshard.query.gateway.Account;
 import org.seqshard.query.gateway.ClusterEngine;
 import org.seqshard.query.gateway.Gateway;
 import org.seqshard.query.gateway.Search;
@@ -18,8 +18,8 @@ public record Engines(Gateway gateway, Path spill) {
       Dataset dataset,
       Search search,
       Cancellation cancellation,
-      DoubleConsumer charge) {
-    ClusterEngine shards = gateway.engine(state, dataset, search, cancellation, charge);
+      Account account) {
+    ClusterEngine shards = gateway.engine(state, dataset, search, cancellation, account);
     return new Loci(shards, state.settings().getHalo(), spill, cancellation, shards);
   }
 }

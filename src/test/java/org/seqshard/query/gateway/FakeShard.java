@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -62,6 +63,7 @@ final class FakeShard extends ShardGrpc.ShardImplBase implements AutoCloseable {
         ? new Deaf()
         : new Conversation(
             answers,
+            Rumours.NONE,
             (request, replies) -> replies.serve(Runnable::run, () -> read(request, replies)));
   }
 

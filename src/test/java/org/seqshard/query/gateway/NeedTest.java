@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -66,7 +65,7 @@ class NeedTest {
   }
 
   private void failCall() {
-    var call = new Call(replica, List.of(need), false, new ArrayDeque<>());
+    var call = new Call(replica, List.of(need), false, new Inbox(), now);
     need.sentIn(call);
     need.ended(call, new SeqshardException(ErrorCode.UNAVAILABLE, "broken"), now);
   }

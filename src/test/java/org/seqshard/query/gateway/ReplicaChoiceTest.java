@@ -7,38 +7,32 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
+import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.seqshard.cluster.net.Peers;
-import org.seqshard.cluster.net.Security;
+import org.seqshard.cluster.net.Rumours;
+import org.seqshard.query.shard.Conversation;
+import org.seqshard.simulation.Machine;
+import org.seqshard.simulation.Simulation;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
+import org.seqshard.wire.ShardGrpc;
 
 class ReplicaChoiceTest {
   private static final long LIGHT_NANOS = 10_000;
   private static final long HEAVY_NANOS = MILLISECONDS.toNanos(50);
 
-  private final Security security = new Security("s".repeat(32));
-  private final Peers peers = new Peers(security);
-  private final NodeLink.Shared shared = new NodeLink.Shared(peers);
-  private final FakeShard healthy = new FakeShard(FakeShard.Manner.HEALTHY, security);
-  private final FakeShard silent = new FakeShard(FakeShard.Manner.PAUSED, security);
-  private final List<NodeLink> replicas = connected(links(healthy, 250, true));
-  private final long now = System.nanoTime();
-
-  @AfterEach
-  void stop() {
-    peers.close();
-    healthy.close();
-    silent.close();
-  }
+  private final Simulation world = new Simulation(1);
+  private final Machine gateway = world.start("gateway");
+  private final NodeLink.Shared shared = new NodeLink.Shared(gateway);
+  private int started;
+  private final List<NodeLink> replicas = connected(links(false, 250, true));
+  private final long now = gateway.nanos();
 
   @Test
   void lightWorkOnRangesWithTheSameReplicasIsOneCall() {
@@ -61,7 +55,7 @@ class ReplicaChoiceTest {
 
   @Test
   void anyReplicaServesWhenThoseBeforeItAreDown() {
-    List<NodeLink> mostlyDown = new ArrayList<>(connected(links(healthy, 10, false)));
+    List<NodeLink> mostlyDown = new ArrayList<>(connected(links(false, 10, false)));
     mostlyDown.add(replicas.getLast());
 
     assertEquals(Set.of(replicas.getLast()), chosen(mostlyDown, HEAVY_NANOS, now));
@@ -69,13 +63,14 @@ class ReplicaChoiceTest {
 
   @Test
   void slowHandshakesDrawFurtherOnesOnlyAtASteadyPace() {
-    List<NodeLink> slow = links(silent, 250, true);
+    List<NodeLink> slow = links(true, 250, true);
     Set<NodeLink> called = new HashSet<>();
 
     for (int millis = 0; millis < 3_000; millis += 10) {
-      long then = now + MILLISECONDS.toNanos(millis);
+      world.runFor(MILLISECONDS.toNanos(10));
+      long then = gateway.nanos();
       called.addAll(chosen(slow, LIGHT_NANOS, then));
-      called.forEach(node -> node.ping(then));
+      called.forEach(node -> node.peer().ping(then));
     }
 
     assertTrue(called.size() > 3, "further replicas are tried");
@@ -84,7 +79,7 @@ class ReplicaChoiceTest {
 
   @Test
   void connectedReplicaServesWhileThoseBeforeItConnect() {
-    List<NodeLink> all = new ArrayList<>(links(silent, 2, true));
+    List<NodeLink> all = new ArrayList<>(links(true, 2, true));
     all.addAll(replicas);
 
     assertEquals(Set.of(replicas.getFirst()), chosen(all, LIGHT_NANOS, now));
@@ -92,10 +87,10 @@ class ReplicaChoiceTest {
 
   @Test
   void remadeConnectionGetsLongerThanOneThatFellSilent() {
-    NodeLink link = links(silent, 1, true).getFirst();
+    NodeLink link = links(true, 1, true).getFirst();
     link.heard(true);
-    link.ping(System.nanoTime());
     Pipe first = link.shardPipe();
+    link.peer().ping(now);
 
     assertTrue(link.suspect(now + SECONDS.toNanos(5)));
     assertFalse(first.broken());
@@ -103,17 +98,28 @@ class ReplicaChoiceTest {
     assertTrue(first.broken());
   }
 
-  private List<NodeLink> links(FakeShard shard, int count, boolean up) {
-    return Stream.generate(() -> new NodeLink(shard.name(), shared, () -> up, null))
-        .limit(count)
-        .toList();
+  private List<NodeLink> links(boolean paused, int count, boolean up) {
+    List<NodeLink> links = new ArrayList<>();
+    while (links.size() < count) {
+      Machine shard = world.start("n" + started++);
+      shard.serve(new Pinged());
+      shard.pause(paused ? MINUTES.toNanos(60) : 0);
+      links.add(new NodeLink(shard.name(), shared, () -> up, null));
+    }
+    return links;
   }
 
-  private static List<NodeLink> connected(List<NodeLink> links) {
-    links.forEach(link -> link.ping(System.nanoTime()));
-    while (!links.stream().allMatch(NodeLink::connected)) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+  private static final class Pinged extends ShardGrpc.ShardImplBase {
+    @Override
+    public StreamObserver<ShardAsk> read(StreamObserver<ShardAnswer> answers) {
+      return new Conversation(answers, Rumours.NONE, (_, _) -> {});
     }
+  }
+
+  private List<NodeLink> connected(List<NodeLink> links) {
+    links.forEach(NodeLink::ping);
+    assertTrue(
+        world.runUntil(() -> links.stream().allMatch(NodeLink::connected), MINUTES.toNanos(1)));
     return links;
   }
 

@@ -109,9 +109,10 @@ class ScatterTest {
   void rollCallNamesSilentRangesWithinItsLimit() {
     var context =
         new Scatter.Context(
-            new HedgeBudget(),
+            shared,
             Integer.MAX_VALUE,
             cancellation,
+            _ -> {},
             missing -> MissingRanges.error(missing, MissingRanges.Example.NONE));
     List<Route> routes = List.of(route(0, Manner.PAUSED));
 
@@ -177,9 +178,10 @@ class ScatterTest {
     var work = ShardRequest.newBuilder().setScan(ScanWork.newBuilder().setCombine(combine));
     var context =
         new Scatter.Context(
-            new HedgeBudget(),
+            shared,
             maxFanOut,
             cancellation,
+            _ -> {},
             missing -> MissingRanges.error(missing, MissingRanges.Example.NONE));
     Map<Integer, List<Integer>> parts = new TreeMap<>();
     try (var scatter =

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
@@ -91,7 +92,7 @@ class ShardLimitsTest {
   }
 
   private List<String> errors(List<ShardRequest> requests, MemoryBudget budget) {
-    try (var shard = new ShardService(cluster.nodes.getFirst().store, budget)) {
+    try (var shard = new ShardService(cluster.nodes.getFirst().store, Rumours.NONE, budget)) {
       return requests.stream()
           .map(request -> ShardRequests.send(shard, request).getLast().getErrorCode())
           .filter(code -> !code.isEmpty())

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.index.store.BitRot;
 import org.seqshard.index.store.FileStore;
@@ -161,7 +162,7 @@ class SilentDamageTest {
     for (FileRef file : files) {
       Files.copy(node.store.path(file.getName()), store.path(file.getName()));
     }
-    try (var shard = new ShardService(store)) {
+    try (var shard = new ShardService(store, Rumours.NONE)) {
       assertEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
 
       for (FileRef file : files) {

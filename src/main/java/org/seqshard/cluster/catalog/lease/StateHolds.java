@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
-import org.seqshard.cluster.net.RawTime;
+import org.seqshard.cluster.net.Clock;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Forecast;
@@ -23,26 +23,26 @@ public final class StateHolds {
   /** How many times its patience a query waits while there is reason to expect news. */
   public static final int PATIENCE_WHILE_EXPECTING = 3;
 
-  private final long origin = RawTime.nanos();
+  private final long origin;
   private final Leases leases = new Leases();
   private final SortedMultiset<Long> pinned = TreeMultiset.create();
   private final Runnable askVoters;
   private final BooleanSupplier expectsNews;
-  private final LongSupplier listeningClock;
+  private final Clock clock;
   private long oldestWithFiles;
   private long gaveUpAt = -1;
 
   /**
-   * None of the three may block.
+   * Neither function may block.
    *
    * @param askVoters asks them for forecasts
    * @param expectsNews whether a connection is being made or a change fetched
-   * @param listeningClock stands still while this process could not hear an answer
    */
-  public StateHolds(Runnable askVoters, BooleanSupplier expectsNews, LongSupplier listeningClock) {
+  public StateHolds(Runnable askVoters, BooleanSupplier expectsNews, Clock clock) {
     this.askVoters = askVoters;
     this.expectsNews = expectsNews;
-    this.listeningClock = listeningClock;
+    this.clock = clock;
+    this.origin = clock.rawNanos();
   }
 
   public synchronized void learn(CatalogState state) {
@@ -66,17 +66,62 @@ public final class StateHolds {
 
   /** A pin on this epoch or a later one. Throws NO_QUORUM, at once if the last try did too. */
   public synchronized StateHold pin(long epoch, long patienceNanos) {
-    long began = now();
-    long waited = 0;
+    var wait = new Wait(epoch, patienceNanos);
     while (true) {
-      long now = now();
-      Optional<CatalogState> state =
-          leases
-              .readable(began, now)
-              .filter(s -> s.epoch() >= epoch && s.index() >= oldestWithFiles);
-      if (state.isPresent()) {
-        return hold(state.get());
+      StateHold hold = wait.poll();
+      if (hold != null) {
+        return hold;
       }
+      pause(wait.pauseNanos());
+    }
+  }
+
+  /** What {@link #pin} does, in steps that never block. */
+  public final class Wait {
+    private final long epoch;
+    private final long patienceNanos;
+    private final long began = now();
+    private long waited;
+    private long listened;
+    private boolean unforeseen;
+    private long pauseNanos;
+
+    public Wait(long epoch, long patienceNanos) {
+      this.epoch = epoch;
+      this.patienceNanos = patienceNanos;
+    }
+
+    /** Null if there is no pin yet. */
+    public @Nullable StateHold poll() {
+      synchronized (StateHolds.this) {
+        long now = now();
+        Optional<CatalogState> state =
+            leases
+                .readable(began, now)
+                .filter(s -> s.epoch() >= epoch && s.index() >= oldestWithFiles);
+        if (state.isPresent()) {
+          return hold(state.get());
+        }
+        long before = listened;
+        listened = clock.listened();
+        waited += unforeseen ? listened - before : 0;
+        requireHope(now);
+        long next = leases.nextStart(now);
+        unforeseen = next == Long.MAX_VALUE;
+        if (unforeseen || !leases.reachPast(began)) {
+          askVoters.run();
+        }
+        pauseNanos = Math.min(RETRY_NANOS, next - now);
+        return null;
+      }
+    }
+
+    /** Until the next poll. */
+    public long pauseNanos() {
+      return pauseNanos;
+    }
+
+    private void requireHope(long now) {
       boolean tooLong =
           waited > patienceNanos
               && (waited > PATIENCE_WHILE_EXPECTING * patienceNanos || !expectsNews.getAsBoolean());
@@ -89,13 +134,6 @@ public final class StateHolds {
             "This node cannot reach a majority of the catalog's voters, so it cannot tell which"
                 + " version is the newest. Try another node, or start the voters that are down.");
       }
-      long next = leases.nextStart(now);
-      if (next == Long.MAX_VALUE || !leases.reachPast(began)) {
-        askVoters.run();
-      }
-      long listened = listeningClock.getAsLong();
-      pause(Math.min(RETRY_NANOS, next - now));
-      waited += next == Long.MAX_VALUE ? listeningClock.getAsLong() - listened : 0;
     }
   }
 
@@ -143,6 +181,6 @@ public final class StateHolds {
   }
 
   private long now() {
-    return RawTime.nanos() - origin;
+    return clock.rawNanos() - origin;
   }
 }

@@ -8,13 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -28,7 +26,6 @@ import org.seqshard.cluster.catalog.voters.Roster;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.catalog.voters.VoterService;
 import org.seqshard.cluster.net.Peers;
-import org.seqshard.cluster.net.StallClock;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
@@ -49,8 +46,6 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private static final Duration SEED_WAIT = Duration.ofMillis(200);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
 
-  private final ScheduledExecutorService timer =
-      new ScheduledThreadPoolExecutor(1, threads("catalog-watch"), new DiscardPolicy());
   private final ScheduledThreadPoolExecutor chores =
       new ScheduledThreadPoolExecutor(3, threads("catalog-chores"), new DiscardPolicy());
   private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
@@ -69,6 +64,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final PurgedRecords purged;
   private final PeerService peerService;
   private volatile boolean joined;
+  private volatile boolean closed;
 
   /** The predicate says whether the node's disk has the file of this name. */
   public ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile) {
@@ -87,11 +83,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .setHttpUrl(config.httpUrl())
             .setZone(config.zone())
             .build();
-    LongSupplier listeningClock = () -> System.nanoTime() - StallClock.nanos();
-    follower = new Follower(name, history, peers, applier, listeningClock);
+    follower = new Follower(name, history, peers, applier);
     discovery = new Discovery(config, history, follower);
-    watch = new Watch(self(), history, follower, peers, timer, listeningClock);
-    submitter = new Submitter(history, follower, watch, peers, timer::isShutdown);
+    watch = new Watch(self(), history, follower, peers);
+    submitter = new Submitter(history, follower, watch, peers, () -> closed);
     joiner = new Joiner(record, history, submitter, hasFile);
     voter = new Voter(name, folder.seats(), peers, history);
     regrouping = new Regrouping(name, voter, peers);
@@ -101,7 +96,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
     peerService =
-        new PeerService(history, follower, watch, submitter, joins, voter, roster, applier);
+        new PeerService(history, follower, watch, peers, submitter, joins, voter, roster, applier);
   }
 
   /** The longest that a query of this cluster waits for a lease. */
@@ -127,13 +122,14 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     }
     chores.execute(() -> keeper.run(chores));
     await("to hear of its cluster", this::hasState);
-    timer.execute(watch::beat);
+    watch.beat();
     long interval = CHORE_INTERVAL.toMillis();
     var _ = chores.scheduleWithFixedDelay(this::stayInTouch, 0, interval, MILLISECONDS);
     await("to join", () -> joiner.isIn(joiner.join()));
     keeper.goOnWithoutLostVoters(false);
     peerService.startForecasts();
     history.onChange(watch.pins()::learn);
+    history.onChange(watch::noteNewRuns);
     joined = true;
     watch.keepLeases();
     var _ = chores.scheduleWithFixedDelay(purged::erase, interval, interval, MILLISECONDS);
@@ -160,7 +156,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private void await(String what, BooleanSupplier step) {
     var backoff = new Backoff();
     Duration nextReport = REPORT_EVERY;
-    while (!timer.isShutdown()) {
+    while (!closed) {
       String trouble;
       try {
         if (step.getAsBoolean()) {
@@ -209,7 +205,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public StateHold pin() {
-    if (!joined || timer.isShutdown()) {
+    if (!joined || closed) {
       throw new SeqshardException(
           ErrorCode.NO_QUORUM,
           "This node is starting or stopping, or waits for the catalog's voters. Try another node.");
@@ -265,7 +261,8 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    closed = true;
+    watch.stop();
     chores.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     chores.shutdown();
     voter.close();

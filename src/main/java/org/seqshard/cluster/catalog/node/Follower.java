@@ -6,10 +6,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Calls;
-import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.RpcErrors;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.ChangesReply;
@@ -25,9 +24,8 @@ final class Follower {
 
   private final String name;
   private final History history;
-  private final Peers peers;
+  private final Network network;
   private final Executor applier;
-  private final LongSupplier listeningClock;
   private final Map<String, Fetch> lastFetches = new ConcurrentHashMap<>();
   private volatile String lastFailure = "";
   private volatile @Nullable String lastSource;
@@ -37,13 +35,11 @@ final class Follower {
 
   private record Fetch(long after, long beganNanos, CompletableFuture<?> ended) {}
 
-  Follower(
-      String name, History history, Peers peers, Executor applier, LongSupplier listeningClock) {
+  Follower(String name, History history, Network network, Executor applier) {
     this.name = name;
     this.history = history;
-    this.peers = peers;
+    this.network = network;
     this.applier = applier;
-    this.listeningClock = listeningClock;
   }
 
   /** The node, which has just been heard from, has this index. */
@@ -53,7 +49,7 @@ final class Follower {
       return;
     }
     heardOfState = true;
-    long now = listeningClock.getAsLong();
+    long now = network.clock().listened();
     if (own != behindAtIndex) {
       behindAtIndex = own;
       behindSinceNanos = now;
@@ -70,7 +66,7 @@ final class Follower {
   synchronized boolean isStuckBelow(long index) {
     return history.index() == behindAtIndex
         && behindAtIndex < index
-        && listeningClock.getAsLong() - behindSinceNanos >= allowanceNanos(2);
+        && network.clock().listened() - behindSinceNanos >= allowanceNanos(2);
   }
 
   boolean isFetching() {
@@ -102,12 +98,14 @@ final class Follower {
     long after = history.index();
     var request =
         ChangesRequest.newBuilder().setCluster(history.cluster()).setAfter(after).setWanted(wanted);
-    var stub = CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(TIMEOUT);
+    var stub =
+        CatalogPeerGrpc.newStub(network.channel(node))
+            .withDeadline(network.deadline(TIMEOUT.toNanos()));
     var ended =
         Calls.<ChangesReply>ask(node, reply -> stub.changes(request.build(), reply))
             .thenAcceptAsync(changes -> learn(node, after, changes), applier)
             .exceptionally(failure -> failed(node, failure));
-    lastFetches.put(node, new Fetch(after, listeningClock.getAsLong(), ended));
+    lastFetches.put(node, new Fetch(after, network.clock().listened(), ended));
     return Optional.of(ended);
   }
 

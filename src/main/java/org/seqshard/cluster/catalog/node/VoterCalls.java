@@ -1,28 +1,25 @@
 package org.seqshard.cluster.catalog.node;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.grpc.stub.StreamObserver;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import org.seqshard.cluster.catalog.lease.Moment;
 import org.seqshard.cluster.net.Calls;
-import org.seqshard.cluster.net.Peers;
-import org.seqshard.cluster.net.RawTime;
+import org.seqshard.cluster.net.Clock;
+import org.seqshard.cluster.net.Network;
+import org.seqshard.cluster.net.Peer;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogPeerGrpc.CatalogPeerStub;
 
 /**
- * Calls the voters or relays that this node watches, each one call at a time, and tells a
- * connection that is slow to be made from one that has gone silent. Thread-safe.
+ * Calls the voters or relays that this node watches, each one call at a time, and knows which of
+ * them may yet answer because their connection is only being made. Thread-safe.
  */
 final class VoterCalls {
-  private final Peers peers;
-  private final LongSupplier listeningClock;
+  private final Network network;
   private final Set<String> asking = ConcurrentHashMap.newKeySet();
   private final Map<String, Trouble> troubles = new ConcurrentHashMap<>();
 
@@ -32,9 +29,8 @@ final class VoterCalls {
     FAILED
   }
 
-  VoterCalls(Peers peers, LongSupplier listeningClock) {
-    this.peers = peers;
-    this.listeningClock = listeningClock;
+  VoterCalls(Network network) {
+    this.network = network;
   }
 
   <T> void call(
@@ -42,29 +38,32 @@ final class VoterCalls {
       long timeoutNanos,
       BiConsumer<CatalogPeerStub, StreamObserver<T>> call,
       BiConsumer<T, Moment> onReply) {
+    Clock clock = network.clock();
+    Peer peer = network.health().of(node);
     if (!asking.add(node)) {
+      // The last round's call is still open, so the table is to find out why.
+      var _ = peer.isSilent(clock.nanos());
       return;
     }
-    boolean connected = peers.isConnected(node);
+    boolean connected = network.isConnected(node);
     if (!connected) {
       troubles.putIfAbsent(node, Trouble.OPENING);
     }
     var stub =
-        CatalogPeerGrpc.newStub(peers.channel(node)).withDeadlineAfter(timeoutNanos, NANOSECONDS);
-    long sent = RawTime.nanos();
-    long listened = listeningClock.getAsLong();
+        CatalogPeerGrpc.newStub(network.channel(node)).withDeadline(network.deadline(timeoutNanos));
+    long sent = clock.rawNanos();
     var _ =
         Calls.<T>ask(node, reply -> call.accept(stub, reply))
-            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, RawTime.nanos())))
+            .thenAccept(reply -> onReply.accept(reply, new Moment(sent, clock.rawNanos())))
             .whenComplete(
                 (_, failure) -> {
                   if (failure != null) {
                     troubles.put(node, Trouble.FAILED);
-                    if (connected && listeningClock.getAsLong() - listened >= timeoutNanos / 2) {
-                      peers.reconnect(node);
+                  } else {
+                    peer.heard();
+                    if (connected) {
+                      troubles.remove(node);
                     }
-                  } else if (connected) {
-                    troubles.remove(node);
                   }
                   asking.remove(node);
                 });

@@ -2,13 +2,12 @@ package org.seqshard.cluster.catalog.node;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.node.Reports.Report;
-import org.seqshard.cluster.net.RawTime;
+import org.seqshard.cluster.net.Clock;
+import org.seqshard.cluster.net.Network;
 import org.seqshard.wire.GlanceReply;
 
 /** What this node makes of the voters' replies, however they reach it. Thread-safe. */
@@ -17,18 +16,17 @@ final class VoterReplies {
   private final StateHolds pins;
   private final Liveness liveness;
   private final Reports reports = new Reports();
-  private final LongSupplier listeningClock;
+  private final Clock clock;
   private volatile long heardNanos;
   private volatile @Nullable String leader;
   private volatile long settledIndex;
 
-  VoterReplies(
-      History history, StateHolds pins, Consumer<String> onReturn, LongSupplier listeningClock) {
+  VoterReplies(History history, StateHolds pins, Network network) {
     this.history = history;
     this.pins = pins;
-    this.listeningClock = listeningClock;
-    this.heardNanos = listeningClock.getAsLong();
-    this.liveness = new Liveness(RawTime::nanos, onReturn);
+    this.clock = network.clock();
+    this.heardNanos = clock.listened();
+    this.liveness = new Liveness(clock::rawNanos, node -> network.health().of(node).returned());
   }
 
   void hear(List<Report> heard) {
@@ -48,7 +46,7 @@ final class VoterReplies {
 
   /** A relay that has lost the voters looks for them itself. */
   void notLost() {
-    heardNanos = listeningClock.getAsLong();
+    heardNanos = clock.listened();
   }
 
   Reports reports() {
@@ -76,8 +74,7 @@ final class VoterReplies {
    * left. One thread at a time.
    */
   boolean takeLost() {
-    boolean lost =
-        listeningClock.getAsLong() - heardNanos > Pace.of(history.current()).downAfterNanos();
+    boolean lost = clock.listened() - heardNanos > Pace.of(history.current()).downAfterNanos();
     if (lost) {
       notLost();
     }

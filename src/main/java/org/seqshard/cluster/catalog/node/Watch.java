@@ -1,7 +1,5 @@
 package org.seqshard.cluster.catalog.node;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,21 +8,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.node.Reports.Report;
-import org.seqshard.cluster.net.Peers;
-import org.seqshard.cluster.net.RawTime;
+import org.seqshard.cluster.net.Clock;
+import org.seqshard.cluster.net.Network;
 import org.seqshard.wire.Absentees;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.Holder;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.RelayReply;
 import org.seqshard.wire.Sighting;
 
@@ -34,32 +31,31 @@ final class Watch {
   private final History history;
   private final Follower follower;
   private final VoterCalls lines;
-  private final ScheduledExecutorService timer;
+  private final Network network;
+  private final Clock clock;
   private final StateHolds pins;
   private final VoterReplies hearing;
   private final Relays relays;
   private final Sightings callers = new Sightings();
   private final AtomicBoolean hurried = new AtomicBoolean();
   private final AtomicLong wantedIndex = new AtomicLong();
-  private volatile long roundNanos = RawTime.nanos();
+  private volatile long roundNanos;
   private volatile boolean joined;
+  private volatile boolean stopped;
+  private Map<String, NodeRecord> knownRuns = Map.of();
 
-  Watch(
-      Holder self,
-      History history,
-      Follower follower,
-      Peers peers,
-      ScheduledExecutorService timer,
-      LongSupplier listeningClock) {
+  Watch(Holder self, History history, Follower follower, Network network) {
     this.self = self;
     this.history = history;
     this.follower = follower;
-    this.lines = new VoterCalls(peers, listeningClock);
-    this.timer = timer;
-    this.pins = new StateHolds(this::hurry, this::expectsNews, listeningClock);
-    this.hearing = new VoterReplies(history, pins, peers::reconnect, listeningClock);
-    this.relays =
-        new Relays(self.getNode(), listeningClock, lines::isOpening, new SplittableRandom());
+    this.network = network;
+    this.clock = network.clock();
+    this.roundNanos = clock.rawNanos();
+    this.lines = new VoterCalls(network);
+    this.pins = new StateHolds(this::hurry, this::expectsNews, clock);
+    this.hearing = new VoterReplies(history, pins, network);
+    var random = new SplittableRandom(network.random().nextLong());
+    this.relays = new Relays(self.getNode(), clock::listened, lines::isOpening, random);
   }
 
   StateHolds pins() {
@@ -78,28 +74,46 @@ final class Watch {
     return hearing;
   }
 
+  /** Tells the health table of the nodes that have started since the last state. */
+  @SuppressWarnings("ReferenceEquality") // States share the map until a node joins or leaves.
+  void noteNewRuns(CatalogState state) {
+    if (state.nodes() != knownRuns && !knownRuns.isEmpty()) {
+      state.nodes().values().stream()
+          .filter(
+              run ->
+                  knownRuns.getOrDefault(run.getName(), NodeRecord.getDefaultInstance()).getBoot()
+                      != run.getBoot())
+          .forEach(run -> network.health().of(run.getName()).started());
+    }
+    knownRuns = state.nodes();
+  }
+
   void keepLeases() {
     joined = true;
     hurry();
   }
 
-  /** Schedules itself, for as long as the timer runs. */
+  /** Schedules itself, until {@link #stop}. */
   void beat() {
-    var _ = timer.schedule(this::beat, Pace.of(history.current()).renewalNanos(), NANOSECONDS);
-    round();
+    if (!stopped) {
+      clock.after(Pace.of(history.current()).renewalNanos(), this::beat);
+      round();
+    }
+  }
+
+  void stop() {
+    stopped = true;
   }
 
   /** Asks soon, once for all who are waiting. */
   void hurry() {
-    if (history.known().isPresent() && hurried.compareAndSet(false, true)) {
-      var _ =
-          timer.schedule(
-              () -> {
-                hurried.set(false);
-                round();
-              },
-              roundNanos + Pace.of(history.current()).leastGapNanos() - RawTime.nanos(),
-              NANOSECONDS);
+    if (!stopped && history.known().isPresent() && hurried.compareAndSet(false, true)) {
+      clock.after(
+          roundNanos + Pace.of(history.current()).leastGapNanos() - clock.rawNanos(),
+          () -> {
+            hurried.set(false);
+            round();
+          });
     }
   }
 
@@ -112,7 +126,7 @@ final class Watch {
 
   /** Notes the caller, to vouch for it, and tells it what the voters last said. */
   RelayReply relay(GlanceRequest request) {
-    long now = RawTime.nanos();
+    long now = clock.rawNanos();
     callers.add(request.getSightingsList(), now);
     hurryTo(request.getWanted());
     var reply = RelayReply.newBuilder().setIndex(history.index());
@@ -140,7 +154,7 @@ final class Watch {
   }
 
   private void round() {
-    roundNanos = RawTime.nanos();
+    roundNanos = clock.rawNanos();
     CatalogState state = history.current();
     if (!joined && !state.nodes().containsKey(self.getNode())) {
       return;
@@ -160,9 +174,9 @@ final class Watch {
   }
 
   /** Changes are fetched from whichever node answers first, so none may always be asked first. */
-  private static List<String> shuffled(Collection<String> nodes) {
+  private List<String> shuffled(Collection<String> nodes) {
     List<String> order = new ArrayList<>(nodes);
-    Collections.shuffle(order);
+    Collections.shuffle(order, network.random());
     return order;
   }
 
@@ -175,7 +189,7 @@ final class Watch {
         .setEpoch(state.epoch())
         .setWanted(wantedIndex.getAndSet(0))
         .addSightings(own)
-        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), RawTime.nanos()))
+        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), clock.rawNanos()))
         .addAllAbsenteesDigests(knownDigests)
         .build();
   }

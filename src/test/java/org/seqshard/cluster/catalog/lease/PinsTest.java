@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.cluster.net.SteppedClock;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -24,7 +25,7 @@ class PinsTest {
         new StateHolds(
             () -> asks++,
             () -> asks < hopefulWaits,
-            () -> Math.max(0, ++readings / 2 - deafWaits) * SECOND);
+            new SteppedClock(() -> Math.max(0, readings++ - deafWaits) * SECOND));
 
     var error = assertThrows(SeqshardException.class, () -> pins.pin(0, 4 * SECOND));
 

@@ -23,10 +23,10 @@ class FollowerTest {
   private static final ChangesReply CHANGE =
       ChangesReply.newBuilder().addCommands(Command.newBuilder().setRaiseFence(1)).build();
 
-  @AutoClose private final HeldCalls peers = new HeldCalls();
+  @AutoClose private final HeldCalls peers = new HeldCalls(() -> this.now);
   private final History history = new History();
   private long now;
-  private final Follower follower = new Follower("n9", history, peers, Runnable::run, () -> now);
+  private final Follower follower = new Follower("n9", history, peers, Runnable::run);
 
   FollowerTest() {
     history.learn(STATE);

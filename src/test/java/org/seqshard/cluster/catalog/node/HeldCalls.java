@@ -13,10 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.cluster.net.Clock;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Security;
+import org.seqshard.cluster.net.SteppedClock;
+import org.seqshard.wire.PresenceGrpc;
 
 /** Peers with no sockets, whose calls stay open until the test ends them. */
 final class HeldCalls extends Peers {
@@ -25,8 +29,16 @@ final class HeldCalls extends Peers {
   final Set<String> connected = new HashSet<>();
   private final Map<String, ClientCall.Listener<?>> open = new HashMap<>();
 
-  HeldCalls() {
+  private final Clock clock;
+
+  HeldCalls(LongSupplier listening) {
     super(new Security(Tokens.generate()));
+    this.clock = new SteppedClock(listening);
+  }
+
+  @Override
+  public Clock clock() {
+    return clock;
   }
 
   @SuppressWarnings("unchecked")
@@ -59,7 +71,7 @@ final class HeldCalls extends Peers {
     return new Channel() {
       @Override
       public <Q, R> ClientCall<Q, R> newCall(MethodDescriptor<Q, R> method, CallOptions options) {
-        return new Held<>(node);
+        return new Held<>(node, method.equals(PresenceGrpc.getPingMethod()));
       }
 
       @Override
@@ -72,14 +84,19 @@ final class HeldCalls extends Peers {
   private final class Held<Q, R> extends ClientCall<Q, R> {
     private final String node;
 
-    Held(String node) {
+    private final boolean isPing;
+
+    Held(String node, boolean isPing) {
+      this.isPing = isPing;
       this.node = node;
     }
 
     @Override
     public void start(Listener<R> listener, Metadata headers) {
-      called.add(node);
-      open.put(node, listener);
+      if (!isPing) {
+        called.add(node);
+        open.put(node, listener);
+      }
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.RelayReply;
 
@@ -15,9 +16,9 @@ class LinesTest {
   private static final long TIMEOUT = Duration.ofSeconds(8).toNanos();
   private static final String RELAY = "relay";
 
-  @AutoClose private final HeldCalls peers = new HeldCalls();
   private long listened;
-  private final VoterCalls lines = new VoterCalls(peers, () -> listened);
+  @AutoClose private final HeldCalls peers = new HeldCalls(() -> listened);
+  private final VoterCalls lines = new VoterCalls(peers);
 
   private void call() {
     lines.<RelayReply>call(
@@ -34,17 +35,15 @@ class LinesTest {
 
   @Test
   void connectionIsGivenUpOnlyForSilenceThatThisNodeHasListenedTo() {
-    call();
     peers.connected.add(RELAY);
-    failAfter(TIMEOUT);
-    assertEquals(List.of(), peers.reconnected, "the handshake took the time");
-
     call();
-    failAfter(TIMEOUT / 4);
-    assertEquals(List.of(), peers.reconnected, "this node did not run");
-
     call();
-    failAfter(TIMEOUT);
+    listened += Timing.SILENT / 2;
+    call();
+    assertEquals(List.of(), peers.reconnected);
+
+    listened += Timing.SILENT;
+    call();
     assertEquals(List.of(RELAY), peers.reconnected);
   }
 

@@ -4,8 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -21,26 +19,15 @@ class WatchTest {
       new MemoryCatalog(Settings.getDefaultInstance(), NODES).state();
   private static final Pace PACE = Pace.of(STATE);
 
-  @AutoClose private final HeldCalls peers = new HeldCalls();
-  private final Watch watch;
   private long now;
-  private long step;
-  private long waited;
-  private int readings;
+  @AutoClose private final HeldCalls peers = new HeldCalls(() -> now);
+  private final Watch watch;
 
   WatchTest() {
     var history = new History();
     history.learn(STATE);
-    var stoppedTimer = new ScheduledThreadPoolExecutor(1, new DiscardPolicy());
-    stoppedTimer.shutdown();
-    var follower = new Follower("n40", history, peers, Runnable::run, this::listened);
-    watch = new Watch(STATE.holder("n40"), history, follower, peers, stoppedTimer, this::listened);
-  }
-
-  /** A pin reads the clock before and after each of its waits. */
-  private long listened() {
-    waited += readings++ % 2 * step;
-    return now + waited;
+    var follower = new Follower("n40", history, peers, Runnable::run);
+    watch = new Watch(STATE.holder("n40"), history, follower, peers);
   }
 
   private void beatFor(int rounds) {
@@ -51,10 +38,16 @@ class WatchTest {
   }
 
   private long patiencesUntilRefusal() {
-    readings = 0;
-    step = PACE.patienceNanos() / 4;
-    assertThrows(SeqshardException.class, () -> watch.pin(0));
-    return waited / PACE.patienceNanos();
+    long began = now;
+    var wait = watch.pins().new Wait(0, PACE.patienceNanos());
+    assertThrows(
+        SeqshardException.class,
+        () -> {
+          while (wait.poll() == null) {
+            now += PACE.patienceNanos() / 4;
+          }
+        });
+    return (now - began) / PACE.patienceNanos();
   }
 
   @Test

@@ -8,18 +8,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 @Isolated
-class StallClockTest {
+class SystemClockTest {
+  private static long stalledNanos() {
+    long now = System.nanoTime();
+    return now - SystemClock.OF_PROCESS.listened(now);
+  }
+
   @Test
   void oneStalledNetworkThreadCountsBothDuringTheStallAndAfterIt() throws InterruptedException {
-    long before = StallClock.nanos();
+    long before = stalledNanos();
     var release = new Semaphore(0);
     NetworkThreads.GROUP.execute(release::acquireUninterruptibly);
     Thread.sleep(800);
-    long during = StallClock.nanos() - before;
+    long during = stalledNanos() - before;
     release.release();
     Thread.sleep(200);
 
     assertTrue(during > MILLISECONDS.toNanos(100), during + " ns");
-    assertTrue(StallClock.nanos() - before >= during);
+    assertTrue(stalledNanos() - before >= during);
   }
 }

@@ -1,0 +1,11 @@
+package org.seqshard.query.gateway;
+
+/** Hears, on a query's thread, what the query costs and how long it stands in queues. */
+@FunctionalInterface
+public interface Account {
+  /** The CPU time that the next step is about to cost the cluster. This may wait or throw. */
+  void charge(double cpuNanos);
+
+  /** A step took this much longer than the shards say that its work did. */
+  default void queued(long nanos) {}
+}
