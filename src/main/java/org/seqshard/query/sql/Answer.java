@@ -59,8 +59,6 @@ final class Answer implements RowSource {
               "The query divides by zero. NULLIF(divisor, 0) gives NULL instead.";
           case ArithmeticException _ ->
               "A number is too large for its type. CAST it to BIGINT or DOUBLE.";
-          case NumberFormatException _ ->
-              "CAST met text that is not a number of that type: " + detail;
           // From the second run of such a plan on, only the words of the first failure are left.
           case ExceptionInInitializerError _ -> "A constant cannot be worked out. " + detail;
           case CalciteException _ -> detail;

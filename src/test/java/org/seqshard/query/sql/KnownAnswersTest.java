@@ -132,6 +132,15 @@ class KnownAnswersTest {
           SELECT name FROM motifs JOIN matches USING (motif) JOIN samples USING (sample) JOIN (VALUES 'A') t(x) ON x = sample WHERE motif = 'GGNCC' GROUP BY name, sample ORDER BY sample => two
           SELECT count(*) FROM samples s JOIN matches m ON m.sample = s.sample AND m.motif = 'ACG' AND m.chrom IS NULL => 0
           SELECT count(*) FROM matches m RIGHT JOIN samples s ON m.sample = s.sample WHERE m.motif = 'ACG' AND FALSE => 0
+          SELECT median(x), median(DISTINCT x), percentile_cont(0.75) WITHIN GROUP (ORDER BY x), percentile_cont(1) WITHIN GROUP (ORDER BY x DESC), median(x) FILTER (WHERE x > 9) FROM (VALUES 1, 1, 2, 8, NULL) t(x) => 1.5 2.0 3.5 1.0 null
+          SELECT corr(x, 3000000000 - 2 * x), corr(x, x * x), corr(x, 1) FROM (VALUES -1, 0, 1, NULL) t(x) => -1.0 0.0 null
+          SELECT try_cast(x AS BIGINT), try_cast(x AS INTEGER), try_cast(x AS DECIMAL(5, 1)), try_cast(x AS BOOLEAN) FROM (VALUES ' +7', '2.25', '3000000000', '3d', 'True', NULL) t(x) => 3000000000 null 3.0E9 null; 7 7 7.0 null; null null 2.3 null; null null null null; null null null null; null null null true
+          SELECT try_cast(bases * 1e18 AS BIGINT), try_cast(bases AS TEXT) FROM samples => null 10; null 30
+          SELECT x FROM (VALUES '5', 'n/a') t(x) WHERE x <> 'n/a' AND CAST(x AS INTEGER) > 1 => 5
+          SELECT revcomp('AACGUryKMbdhvNSW'), count(*) FROM matches WHERE motif = revcomp('TACGT') => WSNbdhvKMryACGTT 1
+          SELECT string_agg(chrom, '/' ORDER BY chrom) IS NULL, string_agg(DISTINCT chrom, '/') IS NULL FROM regions WHERE chrom_start > 99 => true true
+          SELECT sample, string_agg(strand, '' ORDER BY strand) FROM regions GROUP BY ROLLUP(sample) => A ++-; B .; null ++-.
+          SELECT count(*) FILTER (WHERE mismatches = 1) FROM matches WHERE motif = 'ACG' AND mismatches <= 1 AND chrom IS NULL => 0
           SELECT x, y FROM (VALUES 'a', NULL, 'Ab') AS a(x) LEFT JOIN (SELECT 'Ab' AS y FROM samples) ON x = y => Ab Ab; Ab Ab; a null; null null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {

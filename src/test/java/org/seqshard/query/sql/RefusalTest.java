@@ -86,8 +86,8 @@ class RefusalTest {
           SELECT count(*) OVER (ORDER BY strand RANGE UNBOUNDED PRECEDING EXCLUDE TIES) FROM regions => EXCLUDE is not supported
           SELECT 1 FROM regions WHERE (name, strand) NOT IN (SELECT name, strand FROM regions) => Use EXISTS or NOT EXISTS
           SELECT first_value(name) OVER (ORDER BY score ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM regions => Use lag or lead
-          SELECT stddev(chrom_start) OVER () FROM regions => do not work with OVER
-          SELECT var_pop(score) OVER (PARTITION BY sample) FROM regions => do not work with OVER
+          SELECT stddev(chrom_start) OVER () FROM regions => does not work with OVER
+          SELECT var_pop(score) OVER (PARTITION BY sample) FROM regions => does not work with OVER
           SELECT lead(score, 1, 0) OVER (ORDER BY chrom_start) FROM regions => take no default
           SELECT lag(name, 1, '') OVER (ORDER BY chrom_start) IS NULL FROM regions => take no default
           SELECT 1 / 0 => divides by zero
@@ -95,7 +95,17 @@ class RefusalTest {
           SELECT sum(x) FROM (VALUES 9223372036854775807, 1) AS t(x) => too large for its type
           SELECT sum(x) OVER () FROM (VALUES 9223372036854775807, 1) AS t(x) => too large for its type
           SELECT sum(4611686018427387904) FROM regions => too large for its type
-          SELECT CAST(sample AS INTEGER) FROM samples => not a number
+          SELECT CAST(sample AS INTEGER) FROM samples => samples.sample has the value "S0", which is not an INTEGER
+          SELECT s.attributes['site']::float FROM samples s => s.attributes['site'] has the value "Kraków", which is not a number
+          SELECT CAST(bases * 1000000 AS INTEGER) FROM samples => samples.bases * 1000000 has the value "3000000000"
+          SELECT string_agg(name, '' ORDER BY name) FILTER (WHERE score > 1) FROM regions => not both
+          SELECT median(name) FROM regions => Write median(number)
+          SELECT median(score) OVER () FROM regions => median does not work with OVER
+          SELECT percentile_cont(90) WITHIN GROUP (ORDER BY score) FROM regions => a fraction from 0 to 1
+          SELECT percentile_cont(score, 90) FROM regions => a fraction from 0 to 1
+          SELECT percentile_cont(0.5) FROM regions => WITHIN GROUP
+          SELECT sum(score) WITHIN GROUP (ORDER BY score) FROM regions => Only percentile_cont
+          SELECT revcomp(name) FROM regions WHERE name = 'G1' => has "1" as letter 2
           SELECT (SELECT sample FROM samples) => gave several rows
           SELECT (SELECT name FROM regions r WHERE r.sample = s.sample) FROM samples s => gave several rows
           SELECT last_value(chrom) OVER (ORDER BY score ROWS BETWEEN 3 PRECEDING AND 1 PRECEDING) FROM regions => Use lag or lead

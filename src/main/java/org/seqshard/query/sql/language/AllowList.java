@@ -71,6 +71,7 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
           SqlKind.NULLS_FIRST,
           SqlKind.NULLS_LAST,
           SqlKind.FILTER,
+          SqlKind.WITHIN_GROUP,
           SqlKind.OVER,
           SqlKind.WINDOW,
           SqlKind.PRECEDING,
@@ -122,6 +123,12 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
     }
     if (call instanceof SqlJoin join) {
       checkJoin(join);
+    }
+    if (call.getKind() == SqlKind.FILTER
+        && call.operand(0) instanceof SqlCall aggregate
+        && aggregate.getKind() == SqlKind.STRING_AGG
+        && aggregate.getOperandList().getLast() instanceof SqlNodeList) {
+      throw new Mistake(call, "string_agg takes ORDER BY or FILTER, not both. Give it CASE WHEN condition THEN text END.");
     }
     checkRows(call);
     call.getOperandList().stream()

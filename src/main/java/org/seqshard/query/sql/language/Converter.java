@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.language;
 
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -151,6 +152,9 @@ final class Converter extends SqlToRelConverter {
     if (Set.of(Functions.TEXT_SLOT, Functions.INTEGER_SLOT).contains(call.getOperator())) {
       return Converter::slot;
     }
+    if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
+      return Converter::cast;
+    }
     if (LocusCall.isPredicate(call.getOperator())) {
       return Converter::locusPredicate;
     }
@@ -182,6 +186,28 @@ final class Converter extends SqlToRelConverter {
         SqlStdOperatorTable.DIVIDE,
         rex.makeCast(types.createTypeWithNullability(Types.of(ColumnType.REAL, types), true), sum),
         rex.makeCall(SqlStdOperatorTable.COUNT, operands));
+  }
+
+  /** Only here is it known both what the value's type is, and how the query names it. */
+  private static RexNode cast(SqlRexContext context, SqlCall call) {
+    SqlNode value = call.operand(0);
+    RelDataType to = context.getValidator().getValidatedNodeTypeIfKnown(call);
+    RelDataType from = context.getValidator().getValidatedNodeTypeIfKnown(value);
+    if (to == null || from == null || !canFail(from, to)) {
+      return Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(call)).convertCall(context, call);
+    }
+    RexBuilder rex = context.getRexBuilder();
+    String source = call.getKind() == SqlKind.CAST ? ErrorReport.asTyped(value) : "";
+    return rex.makeCall(
+        to, Functions.CHECKED_CAST, List.of(context.convertExpression(value), rex.makeLiteral(source)));
+  }
+
+  private static boolean canFail(RelDataType from, RelDataType to) {
+    return Types.isText(from)
+        ? SqlTypeUtil.isNumeric(to) || SqlTypeUtil.isBoolean(to)
+        : SqlTypeUtil.isIntType(to)
+            && (SqlTypeUtil.isApproximateNumeric(from)
+                || (SqlTypeUtil.isIntType(from) && from.getPrecision() > to.getPrecision()));
   }
 
   private static RexNode slot(SqlRexContext context, SqlCall call) {

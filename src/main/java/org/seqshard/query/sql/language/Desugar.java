@@ -1,5 +1,7 @@
 package org.seqshard.query.sql.language;
 
+import org.apache.calcite.sql.fun.SqlCase;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -130,24 +132,58 @@ final class Desugar extends SqlShuttle {
     if (call.getKind() == SqlKind.VALUES) {
       widenMixedColumns(call);
     }
-    if (call.getOperator().equals(SqlStdOperatorTable.CAST)) {
-      return cast(call.operand(0), call.operand(1), position);
+    if (call.getKind() == SqlKind.WITHIN_GROUP) {
+      return percentile(call.operand(0), call.operand(1));
+    }
+    if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
+      return cast(call.getOperator(), call.operand(0), call.operand(1), position);
     }
     // A shape spells x::t as x[NULL::t].
     if (call.getKind() == SqlKind.ITEM
         && call.operand(1) instanceof SqlCall subscript
         && subscript.getOperator().getName().equals("::")) {
-      return cast(call.operand(0), subscript.operand(1), position);
+      return cast(SqlStdOperatorTable.CAST, call.operand(0), subscript.operand(1), position);
     }
     SqlOperator operator = Operators.resolve(call.getOperator());
+    if (operator.getKind() == SqlKind.STRING_AGG && call.operandCount() > 0) {
+      // Calcite types it as its operand, though it is NULL for no rows.
+      call.setOperand(0, new SqlCase(position, null, SqlNodeList.of(SqlLiteral.createBoolean(true, position)), SqlNodeList.of(call.<SqlNode>operand(0)), SqlLiteral.createNull(position)));
+    }
+    if (operator.equals(Functions.MEDIAN)) {
+      List<SqlNode> operands = new ArrayList<>(call.getOperandList());
+      operands.add(SqlLiteral.createApproxNumeric("0.5", position));
+      return operator.createCall(call.getFunctionQuantifier(), position, operands);
+    }
+    if (operator.equals(Functions.PERCENTILE_CONT) && call.operandCount() != 1) {
+      throw new Mistake(call, operator.getAllowedSignatures());
+    }
     return LocusCall.relatesLoci(operator) ? withStrands(operator, call) : call;
+  }
+
+  private static SqlNode percentile(SqlNode function, SqlNodeList order) {
+    if (!(function instanceof SqlCall call && Operators.resolve(call.getOperator()).equals(Functions.PERCENTILE_CONT))) {
+      throw new Mistake(function, "Only percentile_cont takes WITHIN GROUP.");
+    }
+    BigDecimal fraction =
+        call.operand(0) instanceof SqlNumericLiteral number ? number.bigDecimalValue() : null;
+    if (fraction == null || fraction.signum() < 0 || fraction.doubleValue() > 1 || order.size() != 1 || call.getFunctionQuantifier() != null) {
+      throw new Mistake(call, Functions.PERCENTILE_CONT.getAllowedSignatures());
+    }
+    SqlNode key = order.getFirst();
+    while (key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+      fraction = key.getKind() == SqlKind.DESCENDING ? BigDecimal.ONE.subtract(fraction) : fraction;
+      key = ((SqlCall) key).operand(0);
+    }
+    SqlParserPos position = call.getParserPosition();
+    return Functions.PERCENTILE_CONT.createCall(
+        position, key, SqlLiteral.createApproxNumeric(fraction.toString(), position));
   }
 
   /**
    * Calcite's DECIMAL cuts digits off, all of them if no scale is given, and a comparison forgets
    * the length of a VARCHAR. So those become a double and plain text, rounded or cut.
    */
-  private static SqlNode cast(SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
+  private static SqlNode cast(SqlOperator cast, SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
     int precision =
         type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getPrecision() : -1;
     int scale = type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getScale() : -1;
@@ -155,19 +191,19 @@ final class Desugar extends SqlShuttle {
     SqlNode decimals = SqlLiteral.createExactNumeric("" + Math.max(0, scale), position);
     return switch (type.getTypeName().toString().toLowerCase(Locale.ROOT)) {
       case "decimal" -> {
-        SqlNode real = cast(value, SqlTypeName.DOUBLE, position);
+        SqlNode real = cast(cast, value, SqlTypeName.DOUBLE, position);
         yield precision < 0 ? real : SqlStdOperatorTable.ROUND.createCall(position, real, decimals);
       }
       case "varchar", "text" -> {
-        SqlNode text = cast(value, SqlTypeName.VARCHAR, position);
+        SqlNode text = cast(cast, value, SqlTypeName.VARCHAR, position);
         yield precision < 0 ? text : SqlLibraryOperators.LEFT.createCall(position, text, size);
       }
-      default -> SqlStdOperatorTable.CAST.createCall(position, value, type);
+      default -> cast.createCall(position, value, type);
     };
   }
 
-  private static SqlNode cast(SqlNode value, SqlTypeName type, SqlParserPos position) {
-    return SqlStdOperatorTable.CAST.createCall(
+  private static SqlNode cast(SqlOperator cast, SqlNode value, SqlTypeName type, SqlParserPos position) {
+    return cast.createCall(
         position, value, new SqlDataTypeSpec(new SqlBasicTypeNameSpec(type, position), position));
   }
 

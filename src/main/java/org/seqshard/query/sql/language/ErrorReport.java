@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.language;
 
+import org.apache.calcite.sql.SqlNode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +28,11 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
   private static final Pattern ALIAS = Pattern.compile("(?i)\\b(?:as|with) (\\w+)");
   private static final Pattern SLOT = Pattern.compile("`?\\$(text|integer)`?\\(\\d+\\)");
+
+  /** A validated expression, nearly as the user wrote it. */
+  static String asTyped(SqlNode expression) {
+    return SLOT.matcher(expression.toString()).replaceAll("...").replace("`", "").replaceAll("\\s+", " ");
+  }
 
   SeqshardException of(Mistake mistake) {
     SqlParserPos at = mistake.position();

@@ -46,6 +46,14 @@ public final class Functions {
       nullable("nearest_name", TEXT, "LT(TT)?", "Write nearest_name(locus, 'track')." + STRANDS);
   public static final SqlFunction OVERLAP_LENGTH =
       strict("overlap_length", INTEGER, "LL", "Write overlap_length(a.locus, b.locus).");
+  public static final SqlFunction REVCOMP = strict("revcomp", TEXT, "T", "Write revcomp(text).");
+
+  /** {@link Desugar} gives these two a value and a fraction. */
+  public static final SqlAggFunction MEDIAN = statistic("median", "Write median(number).");
+
+  public static final SqlAggFunction PERCENTILE_CONT =
+      statistic("percentile_cont", "Write percentile_cont(0.9) WITHIN GROUP (ORDER BY number), with a fraction from 0 to 1.");
+  public static final SqlAggFunction CORR = statistic("corr", "Write corr(number, number).");
   public static final SqlAggFunction COVERED_BASES =
       SqlBasicAggFunction.create(
           "covered_bases",
@@ -76,6 +84,9 @@ public final class Functions {
   /** True of a count of 0 or 1, and an error for more: the rows of a scalar subquery. */
   public static final SqlFunction AT_MOST_ONE = strict("$at_most_one", BOOLEAN, "I", "");
 
+  /** A cast that can fail, and how the query names its value; empty to give null instead. */
+  public static final SqlFunction CHECKED_CAST = nullable("$cast", TEXT, "", "");
+
   /** The value in a slot, while the query is validated. */
   static final SqlFunction TEXT_SLOT = strict("$text", TEXT, "I", "");
 
@@ -91,6 +102,7 @@ public final class Functions {
           NEAREST,
           NEAREST_NAME,
           OVERLAP_LENGTH,
+ REVCOMP, MEDIAN, PERCENTILE_CONT, CORR,
           COVERED_BASES);
   static final List<SqlOperator> INTERNAL = List.of(IN_SET, PAM3, PAM5, TEXT_SLOT, INTEGER_SLOT);
 
@@ -111,6 +123,11 @@ public final class Functions {
                         ? SqlTypeTransforms.FORCE_NULLABLE.transformType(call, type)
                         : SqlTypeTransforms.TO_NULLABLE.transformType(call, type));
     return new Function(name, result, true, new Signature(operands, usage));
+  }
+
+  private static SqlAggFunction statistic(String name, String usage) {
+    return SqlBasicAggFunction.create(
+        name, SqlKind.OTHER_FUNCTION, ReturnTypes.DOUBLE_FORCE_NULLABLE, new Signature("[IR][IR]", usage));
   }
 
   private static SqlFunction strict(String name, ColumnType result, String operands, String usage) {

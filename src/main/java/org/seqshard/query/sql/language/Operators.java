@@ -51,6 +51,7 @@ final class Operators implements SqlOperatorTable {
           SqlLibraryOperators.STARTS_WITH,
           SqlLibraryOperators.STRING_AGG,
           SqlLibraryOperators.SUBSTR_POSTGRESQL,
+          SqlLibraryOperators.TRY_CAST,
           sampleVariance("var_samp"),
           sampleVariance("variance"));
 

@@ -57,6 +57,7 @@ final class Validator extends SqlValidatorImpl {
       EnumSet.of(
           SqlKind.AS,
           SqlKind.CAST,
+          SqlKind.SAFE_CAST,
           SqlKind.CAST_NOT_NULL,
           SqlKind.CASE,
           SqlKind.COALESCE,
@@ -166,10 +167,10 @@ final class Validator extends SqlValidatorImpl {
 
   /** Conversion would hide these two, by writing out the one and simplifying around the other. */
   private void checkWindow(SqlValidatorScope scope, SqlCall function, RelDataType type) {
-    if (function.isA(SPREADS)) {
+    if (function.isA(SPREADS) || Functions.PUBLIC.contains(function.getOperator())) {
       throw new Mistake(
           function,
-          "stddev and variance do not work with OVER. Use GROUP BY, and join the groups back.");
+          Operators.name(function.getOperator()) + " does not work with OVER. Use GROUP BY, and join the groups back.");
     }
     // Calcite takes a default to rule out NULL, though the other row's own value may be NULL.
     if (function.isA(Set.of(SqlKind.LEAD, SqlKind.LAG))

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.rewrite;
 
+import org.apache.calcite.rel.logical.LogicalValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -28,6 +29,10 @@ record PushFilter(Slots slots, boolean onlySearch) implements Rewrite {
     ScanView view = operator instanceof Filter ? ScanView.of(operator) : null;
     if (view == null) {
       return operator;
+    }
+    if (view.conjuncts().stream().anyMatch(RexNode::isAlwaysFalse)) {
+      // Calcite has dropped the motifs and their bound.
+      return LogicalValues.createEmpty(operator.getCluster(), operator.getRowType());
     }
     Side side = view.spec().left();
     List<RexNode> remaining = new ArrayList<>();

@@ -47,6 +47,9 @@ public final class Compiler {
   private static final long ALL_ROWS = Long.MAX_VALUE;
   private static final int ACCUMULATOR_BYTES = 48;
 
+  /** A few exact sums. */
+  private static final int STATISTIC_BYTES = 512;
+
   private Compiler() {}
 
   public static Program compile(RelNode operators) {
@@ -177,14 +180,22 @@ public final class Compiler {
             input.getRowType().getFieldCount(),
             calls.stream().anyMatch(Compiler::growsWithRows) ? ALL_ROWS : 0,
             groups.getGroupSets().stream().map(ImmutableBitSet::toArray).toList(),
-            ACCUMULATOR_BYTES * calls.size());
+            calls.stream().mapToInt(Compiler::groupBytes).sum(),
+            Percentile.BYTES_A_ROW
+                * groups.getGroupSets().size()
+                * (int) calls.stream().filter(call -> LowerAggregates.runs(call, Percentile.class)).count());
     return StepRel.after(input, guard);
+  }
+
+  private static int groupBytes(AggregateCall call) {
+    boolean ours = call.getAggregation() instanceof SqlUserDefinedAggFunction;
+    return ours && !LowerAggregates.runs(call, CheckedSum.class) ? STATISTIC_BYTES : ACCUMULATOR_BYTES;
   }
 
   private static boolean growsWithRows(AggregateCall call) {
     return call.getAggregation().getKind() == SqlKind.LISTAGG
-        || (call.getAggregation() instanceof SqlUserDefinedAggFunction
-            && !LowerSums.isChecked(call))
+        || LowerAggregates.runs(call, CoveredBases.class)
+ || LowerAggregates.runs(call, DistinctTexts.class)
         || !call.getCollation().getKeys().isEmpty();
   }
 
@@ -198,6 +209,6 @@ public final class Compiler {
 
   private static RelNode keeping(String holder, RelNode input, long rows) {
     return StepRel.after(
-        input, new Guard(holder, input.getRowType().getFieldCount(), rows, List.of(), 0));
+        input, new Guard(holder, input.getRowType().getFieldCount(), rows, List.of(), 0, 0));
   }
 }

@@ -20,8 +20,9 @@ import org.seqshard.common.MemoryBudget;
  * @param heldRows how many rows it keeps whole
  * @param groupings the sets of columns whose distinct values it keeps
  * @param groupBytes what it keeps with each such value
+ * @param rowBytes what else it keeps of every row
  */
-record Guard(String holder, int columns, long heldRows, List<int[]> groupings, int groupBytes)
+record Guard(String holder, int columns, long heldRows, List<int[]> groupings, int groupBytes, int rowBytes)
     implements Step {
   /** A map's entry, the key and the list that it points to. */
   private static final int ENTRY_BYTES = 160;
@@ -62,7 +63,7 @@ record Guard(String holder, int columns, long heldRows, List<int[]> groupings, i
         return false;
       }
       row = super.current();
-      long bytes = 0;
+      long bytes = rowBytes;
       if (rows++ < heldRows) {
         bytes += ENTRY_BYTES;
         for (int column = 0; column < columns; column++) {

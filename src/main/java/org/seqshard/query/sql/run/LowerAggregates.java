@@ -51,6 +51,12 @@ final class LowerAggregates implements Rewrite {
     if (call.getAggregation().equals(Functions.COVERED_BASES)) {
       return callTo(CoveredBases.class, call, false);
     }
+    if (call.getAggregation().equals(Functions.MEDIAN) || call.getAggregation().equals(Functions.PERCENTILE_CONT)) {
+      return callTo(Percentile.class, call, call.isDistinct());
+    }
+    if (call.getAggregation().equals(Functions.CORR)) {
+      return callTo(Correlation.class, call, call.isDistinct());
+    }
     Class<?> spread = SPREADS.get(call.getAggregation().getKind());
     if (spread != null) {
       return callTo(spread, call, call.isDistinct());
@@ -61,6 +67,10 @@ final class LowerAggregates implements Rewrite {
             && call.getAggregation().getKind() == SqlKind.LISTAGG
             && call.getArgList().size() == 2;
     return distinctTexts ? callTo(DistinctTexts.class, call, false) : call;
+  }
+
+  static boolean runs(AggregateCall lowered, Class<?> implementation) {
+    return lowered.getAggregation().getName().equals(implementation.getSimpleName());
   }
 
   static SqlUserDefinedAggFunction function(Class<?> implementation, RelDataType type) {

@@ -37,6 +37,10 @@ final class LowerCalls implements Rewrite {
           SqlKind.PLUS, SqlStdOperatorTable.CHECKED_PLUS,
           SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
           SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY);
+  private static final Map<SqlOperator, String> METHODS =
+      Map.of(Functions.OVERLAP_LENGTH, "overlapLength", Functions.CONTIG, "contig", Functions.AT_MOST_ONE, "atMostOne", Functions.HELD_TRACK, "heldTrack", Functions.REVCOMP, "revcomp");
+  private static final Map<SqlTypeName, String> CASTS =
+      Map.of(SqlTypeName.BIGINT, "toBigint", SqlTypeName.INTEGER, "toInteger", SqlTypeName.BOOLEAN, "toBoolean");
   private static final Set<SqlOperator> BUILDING_TEXT =
       Set.of(
           SqlStdOperatorTable.CONCAT,
@@ -108,17 +112,12 @@ final class LowerCalls implements Rewrite {
         return call(
             type, "in", operands.get(0), integer(((RexDynamicParam) operands.get(1)).getIndex()));
       }
-      if (operator.equals(Functions.OVERLAP_LENGTH)) {
-        return RowFunction.call(rex, type, "overlapLength", operands);
+      String method = METHODS.get(operator);
+      if (method != null) {
+        return RowFunction.call(rex, type, method, operands);
       }
-      if (operator.equals(Functions.HELD_TRACK)) {
-        return RowFunction.call(rex, type, "heldTrack", operands);
-      }
-      if (operator.equals(Functions.CONTIG)) {
-        return RowFunction.call(rex, type, "contig", operands);
-      }
-      if (operator.equals(Functions.AT_MOST_ONE)) {
-        return RowFunction.call(rex, type, "atMostOne", operands);
+      if (operator.equals(Functions.CHECKED_CAST)) {
+        return RowFunction.call(rex, type, CASTS.getOrDefault(type.getSqlTypeName(), "toDouble"), operands);
       }
       if (operator instanceof SqlLikeOperator like) {
         RexNode escape = operands.size() > 2 ? operands.get(2) : rex.makeLiteral("");
@@ -130,7 +129,7 @@ final class LowerCalls implements Rewrite {
             escape,
             rex.makeLiteral(!like.isCaseSensitive()));
       }
-      if (call.isA(SqlKind.CAST)
+      if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))
           && Types.isText(type)
           && SqlTypeUtil.isApproximateNumeric(operands.getFirst().getType())) {
         return call(type, "textOfReal", operands.getFirst());

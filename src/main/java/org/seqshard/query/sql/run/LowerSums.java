@@ -32,10 +32,6 @@ final class LowerSums implements Rewrite {
         });
   }
 
-  static boolean isChecked(AggregateCall call) {
-    return call.getAggregation().getName().equals(CheckedSum.class.getSimpleName());
-  }
-
   private static boolean sumsIntegers(SqlAggFunction function, RelDataType type) {
     return (function.getKind() == SqlKind.SUM || function.getKind() == SqlKind.SUM0)
         && type.getSqlTypeName() == SqlTypeName.BIGINT;

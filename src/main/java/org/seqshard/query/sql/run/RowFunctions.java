@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.run;
 
+import org.seqshard.query.sql.scan.MotifLetters;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.DataContext;
@@ -126,6 +127,10 @@ public final class RowFunctions {
   /** Calcite's own cast spells zero "0E0". */
   public static String textOfReal(double value) {
     return Double.toString(oneZero(value));
+  }
+
+  public static String revcomp(String letters) {
+    return MotifLetters.reverseComplement(letters);
   }
 
   public static String contig(Locus locus) {

@@ -12,7 +12,7 @@ public class Spread {
   private long count;
   private BigDecimal sum = BigDecimal.ZERO;
   private BigDecimal squares = BigDecimal.ZERO;
-  private boolean finite = true;
+  boolean finite = true;
 
   private Spread() {}
 
@@ -31,15 +31,22 @@ public class Spread {
     return group;
   }
 
+  /** The covariance with the other's values, times the square of the count. */
+  BigDecimal scatter(Spread other, BigDecimal products) {
+    return products.multiply(BigDecimal.valueOf(count)).subtract(sum.multiply(other.sum));
+  }
+
+  BigDecimal scatter() {
+    return scatter(this, squares);
+  }
+
   private @Nullable Double variance(long degreesOfFreedom) {
     if (degreesOfFreedom <= 0) {
       return null;
     }
     BigDecimal n = BigDecimal.valueOf(count);
     BigDecimal variance =
-        squares
-            .multiply(n)
-            .subtract(sum.multiply(sum))
+        scatter()
             .divide(n.multiply(BigDecimal.valueOf(degreesOfFreedom)), MathContext.DECIMAL128);
     return finite ? variance.doubleValue() : Double.NaN;
   }

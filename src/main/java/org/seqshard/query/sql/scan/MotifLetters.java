@@ -5,13 +5,14 @@ import com.google.common.base.CharMatcher;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
-/** Refuses motifs and PAMs that no engine takes. */
-final class MotifLetters {
+/** IUPAC letters as a query gives them. Refuses motifs and PAMs that no engine takes. */
+public final class MotifLetters {
   private static final int MAX_MOTIF = 1000;
   private static final int MAX_PAM = 24;
   private static final int QUOTED = 40;
-  private static final CharMatcher NOT_IUPAC =
-      CharMatcher.noneOf("ACGTURYSWKMBDHVNacgturyswkmbdhvn").precomputed();
+  private static final String IUPAC = "ACGTURYSWKMBDHVNacgturyswkmbdhvn";
+  private static final String COMPLEMENTS = "TGCAAYRSWMKVHDBNtgcaayrswmkvhdbn";
+  private static final CharMatcher NOT_IUPAC = CharMatcher.noneOf(IUPAC).precomputed();
 
   private MotifLetters() {}
 
@@ -30,6 +31,19 @@ final class MotifLetters {
           letters,
           "%,d letters. It may have 1 to %,d".formatted(letters.length(), maxLetters));
     }
+    checkLetters(kind, letters);
+  }
+
+  public static String reverseComplement(String letters) {
+    checkLetters("operand of revcomp", letters);
+    char[] other = new char[letters.length()];
+    for (int i = 0; i < other.length; i++) {
+      other[other.length - 1 - i] = COMPLEMENTS.charAt(IUPAC.indexOf(letters.charAt(i)));
+    }
+    return new String(other);
+  }
+
+  private static void checkLetters(String kind, String letters) {
     int wrong = NOT_IUPAC.indexIn(letters);
     if (wrong >= 0) {
       throw refuse(

@@ -1,0 +1,36 @@
+package org.seqshard.query.sql.run;
+
+import org.jspecify.annotations.Nullable;
+import java.math.BigDecimal;
+import java.math.MathContext;
+/** {@code corr}: Pearson's, from exact sums, so the order of the rows changes no digit. */
+public final class Correlation {
+  private final Spread x = Spread.init();
+  private final Spread y = Spread.init();
+  private BigDecimal products = BigDecimal.ZERO;
+
+  private Correlation() {}
+
+  public static Correlation init() {
+    return new Correlation();
+  }
+
+  public static Correlation add(Correlation group, double x, double y) {
+    Spread.add(group.x, x);
+    Spread.add(group.y, y);
+    if (group.x.finite && group.y.finite) {
+      group.products = group.products.add(new BigDecimal(x).multiply(new BigDecimal(y)));
+    }
+    return group;
+  }
+
+  public static @Nullable Double result(Correlation group) {
+    if (!group.x.finite || !group.y.finite) {
+      return Double.NaN;
+    }
+    BigDecimal scale = group.x.scatter().multiply(group.y.scatter()).sqrt(MathContext.DECIMAL128);
+    return scale.signum() == 0
+        ? null
+        : group.x.scatter(group.y, group.products).divide(scale, MathContext.DECIMAL128).doubleValue();
+  }
+}

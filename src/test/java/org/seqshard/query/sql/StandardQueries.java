@@ -1,0 +1,242 @@
+package org.seqshard.query.sql;
+
+import java.util.Collections;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.Random;
+import java.util.ArrayList;
+import static java.util.stream.Collectors.joining;
+
+import java.util.function.Supplier;
+
+/**
+ * Random typed queries that mean the same to PostgreSQL, and whose answers do not depend on the
+ * order of rows. Where {@link QueryGenerator} varies what scans take, this varies the SQL above.
+ */
+final class StandardQueries {
+  private enum Type {
+    INTEGER,
+    REAL,
+    TEXT,
+    LOCUS
+  }
+
+  private record Value(String sql, Type type) {}
+
+  /** A FROM, what it needs in WHERE, and its columns. */
+  private record From(String sql, String where, List<Value> columns) {}
+
+  private static final List<Type> PLAIN = List.of(Type.INTEGER, Type.REAL, Type.TEXT);
+  private static final String PLACE = "sample:2 chrom:2 strand:2 chrom_start:0 chrom_end:0 locus:3";
+  private static final String SEARCH = "%1$smotif = 'ACGT' AND %1$smismatches <= 1";
+
+  private final Random random;
+  private int aliases;
+
+  StandardQueries(Random random) {
+    this.random = random;
+  }
+
+  String next() {
+    aliases = 0;
+    List<Type> types = Stream.generate(() -> pick(PLAIN)).limit(random.nextInt(1, 4)).toList();
+    String query = select(types, List.of(), 2);
+    return switch (random.nextInt(8)) {
+      case 0 ->
+          "(%s) %s (%s)"
+              .formatted(query, pick("UNION", "UNION ALL", "EXCEPT", "INTERSECT"), select(types, List.of(), 1));
+      case 1 ->
+          IntStream.rangeClosed(1, types.size())
+              .mapToObj(column -> column + pick("", " DESC", " NULLS FIRST"))
+              .collect(joining(", ", query + " ORDER BY ", " LIMIT 4 OFFSET 1"));
+      default -> query;
+    };
+  }
+
+  private String select(List<Type> types, List<Value> outer, int depth) {
+    From from = from(depth);
+    List<Value> scope = both(from.columns, outer);
+    String rest = " FROM %s WHERE %s AND %s".formatted(from.sql, from.where, pick(() -> "TRUE", () -> condition(scope, depth)));
+    List<Value> visible = scope;
+    int kind = random.nextInt(6);
+    if (kind < 2) {
+      List<Value> plain = from.columns.stream().filter(c -> c.type != Type.LOCUS).toList();
+      List<Value> keys = Stream.generate(() -> pick(plain)).limit(random.nextInt(3)).toList();
+      visible = both(keys, PLAIN.stream().map(type -> aggregate(type, from.columns)).toList());
+      if (!keys.isEmpty()) {
+        String list = keys.stream().map(Value::sql).collect(joining(", "));
+        rest += pick(" GROUP BY %s", " GROUP BY %s", " GROUP BY ROLLUP(%s)").formatted(list);
+      }
+      rest += " HAVING count(*) >= %d AND %s".formatted(random.nextInt(2), random.nextBoolean() ? "TRUE" : condition(visible, 0));
+    } else if (kind == 2) {
+      visible = both(List.of(pick(scope)), PLAIN.stream().map(type -> window(type, from.columns)).toList());
+    }
+    List<String> items = new ArrayList<>();
+    for (Type type : types) {
+      items.add(value(type, visible, kind < 3 ? 0 : depth) + " AS v" + items.size());
+    }
+    return pick("SELECT ", "SELECT ", "SELECT DISTINCT ") + String.join(", ", items) + rest;
+  }
+
+  private From from(int depth) {
+    From left = table(depth);
+    if (depth == 0 || random.nextBoolean()) {
+      return left;
+    }
+    From right = table(depth - 1);
+    String kind = pick("", "", "LEFT", "RIGHT", "FULL");
+    String tables = "%s %s JOIN %s".formatted(left.sql, kind, right.sql);
+    String where = left.where + " AND " + right.where;
+    List<Value> columns = both(left.columns, right.columns);
+    if (random.nextInt(3) == 0 && Stream.of(left, right).allMatch(side -> side.columns.getFirst().sql.endsWith(".sample"))) {
+      List<Value> shared = Collections.nCopies(5, new Value("sample", Type.TEXT));
+      return new From(tables + " USING (sample)", where, both(shared, columns));
+    }
+    Type key = pick(List.of(Type.INTEGER, Type.TEXT));
+    String on = column(key, left.columns) + " = " + column(key, right.columns);
+    if (!kind.equals("FULL") && has(Type.LOCUS, left.columns) && has(Type.LOCUS, right.columns) && random.nextBoolean()) {
+      on = fit(left.columns, right.columns);
+    }
+    return new From(tables + " ON " + on + pick(() -> "", () -> " AND " + condition(columns, 0)), where, columns);
+  }
+
+  private From table(int depth) {
+    String alias = "t" + aliases++;
+    return switch (random.nextInt(depth > 0 ? 7 : 6)) {
+      case 0 -> table("samples", alias, "TRUE", "sample:2 contigs:0 bases:0");
+      case 1 -> table("matches", alias, SEARCH.formatted(alias + "."), PLACE + " mismatches:0");
+      case 2 -> table("(SELECT * FROM matches WHERE " + SEARCH.formatted("") + ")", alias, "TRUE", PLACE + " mismatches:0");
+      case 6 -> table("(" + select(PLAIN, List.of(), depth - 1) + ")", alias, "TRUE", "v0:0 v1:1 v2:2");
+      default -> table("regions", alias, "TRUE", PLACE + " name:2 score:1");
+    };
+  }
+
+  /** The columns are each a name, a colon and the number of a type. */
+  private static From table(String table, String alias, String where, String columns) {
+    List<Value> values =
+        Splitter.on(' ').withKeyValueSeparator(':').split(columns).entrySet().stream()
+            .map(c -> new Value(alias + "." + c.getKey(), Type.values()[Integer.parseInt(c.getValue())]))
+            .toList();
+    return new From(table + " " + alias, where, values);
+  }
+
+  /** PostgreSQL would make decimals of some of these, which divide in another way. */
+  private Value aggregate(Type type, List<Value> rows) {
+    String x = column(type, rows);
+    String any = column(pick(PLAIN), rows);
+    String number = column(pick(List.of(Type.INTEGER, Type.REAL)), rows);
+    String call =
+        switch (type) {
+          case INTEGER -> pick("count(*)", "count(%2$s)", "count(DISTINCT %2$s)", "sum(%s)", "sum(DISTINCT %s)", "max(%s)").formatted(x, any);
+          case REAL ->
+              pick("sum(%s)", "avg(%2$s)", "min(%s)", "var_samp(%2$s)", "median(%2$s)", "median(DISTINCT %2$s)", "corr(%s, %s)",
+                      "percentile_cont(0.25) WITHIN GROUP (ORDER BY %2$s)",
+                      "percentile_cont(0.875) WITHIN GROUP (ORDER BY %2$s DESC)")
+                  .formatted(x, number);
+          default -> pick("min(%s)", "max(%s)", "string_agg(%s, '/' ORDER BY %1$s)").formatted(x);
+        };
+    boolean filtered = random.nextInt(3) == 0 && !call.startsWith("string_agg");
+    return cast(filtered ? call + " FILTER (WHERE " + condition(rows, 0) + ")" : call, type);
+  }
+
+  private Value window(Type type, List<Value> rows) {
+    String x = column(type, rows);
+    String order = "ORDER BY " + x + pick("", " DESC");
+    String call =
+        pick(type == Type.INTEGER ? List.of("rank()", "dense_rank()", "count(%s)", "sum(%s)") : List.of("min(%s)", "max(%s)", "first_value(%s)"));
+    String partition = pick("", "PARTITION BY " + column(pick(PLAIN), rows) + " ");
+    return cast("%s OVER (%s%s)".formatted(call.formatted(x), partition, order), type);
+  }
+
+  private static Value cast(String sql, Type type) {
+    String name = type == Type.INTEGER ? "BIGINT" : "DOUBLE PRECISION";
+    return new Value(type == Type.TEXT ? sql : "CAST(%s AS %s)".formatted(sql, name), type);
+  }
+
+  private String value(Type type, List<Value> scope, int depth) {
+    String a = column(type, scope);
+    String b = pick(column(type, scope), literal(type));
+    return switch (random.nextInt(depth > 0 ? 11 : 10)) {
+      case 0 -> "%s(%s, %s)".formatted(pick("coalesce", "nullif", "greatest", "least"), a, b);
+      case 1 -> "CASE WHEN %s THEN %s%s END".formatted(condition(scope, depth - 1), a, pick("", " ELSE " + b));
+      case 2, 3 ->
+          (switch (type) {
+                case INTEGER -> pick("(%s + %s)", "(%s * %s)", "(%s / nullif(%s, 0))", "(%s %% 3)", "CAST(CAST(%s AS TEXT) AS BIGINT)");
+                case REAL -> pick("(%s - %s)", "abs(%s)", "(%s / 4)");
+                default -> pick("(%s || %s)", "upper(%s)", "left(%s, 1)", "concat(%s, '_', %s)");
+              })
+              .formatted(a, b);
+      case 10 ->
+          "(SELECT max(v0) FROM (%s) t%d)".formatted(subQuery(type, scope, depth), aliases++);
+      default -> a;
+    };
+  }
+
+  private String subQuery(Type type, List<Value> scope, int depth) {
+    List<Value> outer = scope.stream().filter(column -> column.sql.contains(".")).toList();
+    return select(List.of(type), random.nextInt(4) == 0 ? List.of() : outer, depth - 1);
+  }
+
+  /** Reals are left out, as their last digits depend on the order of a sum. */
+  private String condition(List<Value> scope, int depth) {
+    Type type = pick(List.of(Type.INTEGER, Type.TEXT));
+    String a = column(type, scope);
+    String b = pick(column(type, scope), literal(type));
+    String operator = pick("=", "=", "<>", "<", ">=");
+    return switch (random.nextInt(depth > 0 ? 12 : 7)) {
+      case 0 -> column(pick(PLAIN), scope) + pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
+      case 1 -> pick("%s IN (%s, %s)", "%s NOT IN (%s, %s)", "%s BETWEEN %s AND %s", "%s IS DISTINCT FROM %s").formatted(a, b, column(type, scope));
+      case 2 -> "%s(%s %s %s)".formatted(pick("", "NOT "), condition(scope, depth - 1), pick("AND", "OR"), condition(scope, depth - 1));
+      case 3 ->
+          has(Type.LOCUS, scope)
+              ? pick("", "NOT ") + pick(fit(scope, scope), "inside(%s, '%s')".formatted(column(Type.LOCUS, scope), pick("gene", "peak")))
+              : "TRUE";
+      case 7, 8 -> "%sEXISTS (%s)".formatted(pick("", "NOT "), subQuery(type, scope, depth));
+      case 9, 10 -> "%s %s (%s)".formatted(a, pick("IN", "NOT IN", operator + " ANY", operator + " ALL"), subQuery(type, scope, depth));
+      default -> "%s %s %s".formatted(value(type, scope, depth), operator, b);
+    };
+  }
+
+  private String fit(List<Value> a, List<Value> b) {
+    return pick("inside(%s, %s)", "overlapping(%s, %s)", "near(%s, %s, 2)").formatted(column(Type.LOCUS, a), column(Type.LOCUS, b));
+  }
+
+  private static boolean has(Type type, List<Value> scope) {
+    return scope.stream().anyMatch(column -> column.type == type);
+  }
+
+  /** If there is none of the type, a value made from one that there is. */
+  private String column(Type type, List<Value> scope) {
+    return has(type, scope)
+        ? pick(scope.stream().filter(column -> column.type == type).toList()).sql
+        : cast(column(Type.INTEGER, scope), type).sql;
+  }
+
+  /** Text is computed, or comparing it with a sample or chrom would be refused as a slip. */
+  private String literal(Type type) {
+    return switch (type) {
+      case INTEGER -> "" + random.nextInt(9);
+      case REAL -> cast(pick("0.5", "2.0"), type).sql;
+      default -> "nullif(%s, 'x')".formatted(pick("'A'", "'c1'", "'g1'", "'+'", "'x'"));
+    };
+  }
+
+  private static List<Value> both(List<Value> some, List<Value> more) {
+    return Stream.concat(some.stream(), more.stream()).toList();
+  }
+
+  @SafeVarargs
+  private String pick(Supplier<String>... choices) {
+    return choices[random.nextInt(choices.length)].get();
+  }
+
+  private String pick(String... choices) {
+    return pick(List.of(choices));
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
