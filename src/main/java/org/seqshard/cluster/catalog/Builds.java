@@ -59,6 +59,7 @@ final class Builds {
     if (commit.getMigration()) {
       draft.layout = Layout.of(List.of());
       RangeChanges.create(draft, commit.getNewRangesList());
+      Retention.adoptDefaultDays(draft);
       draft.startEpoch();
       return;
     }

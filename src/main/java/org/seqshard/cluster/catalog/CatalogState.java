@@ -35,7 +35,6 @@ public final class CatalogState {
   /** Format 2 only adds to format 1, but release 0.1.0 would misread it, and so must refuse it. */
   private static final int FORMAT = 2;
 
-  private static final int DEFAULT_KEEP_VERSIONS = 10;
   private static final int CACHED_DATASETS = 3;
 
   private final CatalogHead head;
@@ -95,7 +94,8 @@ public final class CatalogState {
             .setSettings(settings)
             .addVoters(founder.getName())
             .setNextRangeId(1)
-            .setKeepVersions(DEFAULT_KEEP_VERSIONS)
+            .setKeepVersions(Retention.DEFAULT_VERSIONS)
+.setKeepDays(Retention.DEFAULT_DAYS)
             .addVersions(VersionRecord.getDefaultInstance())
             .putUsers(admin.getName(), admin);
     return of(CatalogImage.newBuilder().setFormat(FORMAT).setHead(head).addNodes(founder).build());

@@ -21,6 +21,9 @@ final class Draft {
   Layout layout;
   Samples samples;
 
+  /** When the command was sent, by its sender's clock. */
+  long millis;
+
   Draft(
       CatalogHead head,
       ImmutableSortedMap<String, NodeRecord> nodes,
@@ -33,7 +36,7 @@ final class Draft {
   }
 
   CatalogState apply(Command command) {
-    long millis = command.getTimeMillis();
+    millis = command.getTimeMillis();
     require(
         command.getClaim() == 0 || command.getClaim() >= head.getFence(),
         "The change took so long that its files may have been cleaned up.");
@@ -57,7 +60,7 @@ final class Draft {
       case REMOVE_USER -> Users.remove(this, command.getRemoveUser());
       case PIN_VERSION -> Retention.pin(this, command.getPinVersion());
       case UNPIN_VERSION -> Retention.unpin(this, command.getUnpinVersion());
-      case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions());
+      case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions(), command.getKeepDays());
       case RAISE_FENCE -> head.setFence(Math.max(head.getFence(), command.getRaiseFence()));
       case FILLER -> throw conflict("A filler changes nothing.");
       // Refusing would let this node's state part from that of nodes that know the command.

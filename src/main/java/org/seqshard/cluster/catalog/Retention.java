@@ -1,7 +1,9 @@
 package org.seqshard.cluster.catalog;
 
+import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.NavigableSet;
+import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -15,7 +17,12 @@ import org.seqshard.wire.VersionRecord;
 
 /** Which versions can still be read. One that has ended never comes back: merges drop its data. */
 final class Retention {
+  static final int DEFAULT_VERSIONS = 10;
+  static final int DEFAULT_DAYS = 30;
   private static final int MAX_KEEP_VERSIONS = 10_000;
+
+  /** Every node has all records in its heap, and each retagging of a cohort ends one a sample. */
+  private static final int MAX_ENDED_RECORDS = 30_000;
 
   private Retention() {}
 
@@ -51,18 +58,28 @@ final class Retention {
     trim(draft, draft.samples.records());
   }
 
-  static void keep(Draft draft, int versions) {
+  /**
+   * Gives the default days to a cluster of release 0.1.0 that had the default count. Reading its
+   * stored state so would replay its log to other versions than those whose data the files have.
+   */
+  static void adoptDefaultDays(Draft draft) {
+    if (draft.head.getKeepVersions() == DEFAULT_VERSIONS && draft.head.getKeepDays() == 0) {
+      draft.head.setKeepDays(DEFAULT_DAYS);
+    }
+  }
+
+  static void keep(Draft draft, int versions, int days) {
     if (versions < 1 || versions > MAX_KEEP_VERSIONS) {
       throw new SeqshardException(
           ErrorCode.BAD_INPUT, "Keep from 1 to " + MAX_KEEP_VERSIONS + " versions.");
     }
-    draft.head.setKeepVersions(versions);
+    draft.head.setKeepVersions(versions).setKeepDays(days);
     trim(draft, draft.samples.records());
   }
 
   /** Ends the versions that nothing keeps, and keeps of the records those that the rest show. */
   static void trim(Draft draft, List<SampleRecord> records) {
-    long firstRecent = draft.head.getVersion() - draft.head.getKeepVersions() + 1;
+    long firstRecent = Math.min(draft.head.getVersion() - draft.head.getKeepVersions() + 1, firstByAge(draft, records));
     var pinned = new TreeSet<>(draft.head.getPinsMap().values());
     List<VersionRecord> kept =
         draft.head.getVersionsList().stream()
@@ -79,6 +96,21 @@ final class Retention {
             .reduce(draft.head.getForgottenVersion(), Math::max));
     draft.samples = Samples.of(shown);
     draft.startEpoch();
+  }
+
+  /** The oldest version that was the newest within the days, as far as the catalog has room. */
+  private static long firstByAge(Draft draft, List<SampleRecord> records) {
+    long since = draft.millis - Duration.ofDays(draft.head.getKeepDays()).toMillis();
+    long first = draft.head.getVersion();
+    for (VersionRecord version : draft.head.getVersionsList().reversed()) {
+      if (draft.head.getKeepDays() == 0 || version.getVersion() != first || version.getCommittedMillis() <= since) {
+        break;
+      }
+      first--;
+    }
+    long[] ends = records.stream().mapToLong(SampleRecord::getUntilVersion).sorted().toArray();
+    long firstWithRoom = ends.length > MAX_ENDED_RECORDS ? ends[ends.length - MAX_ENDED_RECORDS - 1] : 0;
+    return Longs.max(first, firstWithRoom, draft.head.getVersion() - MAX_KEEP_VERSIONS + 1);
   }
 
   private static boolean isShown(SampleRecord record, NavigableSet<Long> versions) {

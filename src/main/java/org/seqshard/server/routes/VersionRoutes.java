@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.api.Versions;
@@ -19,6 +20,7 @@ import org.seqshard.wire.VersionRecord;
 /** The versions that can still be read. Each call answers with their list. */
 public record VersionRoutes(Catalog catalog) {
   private static final long MOST_KEPT = 10_000;
+  private static final long MOST_DAYS = 36_500;
 
   public List<Route> routes() {
     return List.of(
@@ -34,6 +36,7 @@ public record VersionRoutes(Catalog catalog) {
       exchange.sendJson(
           new Versions(
               head.getKeepVersions(),
+ head.getKeepDays(),
               catalog.current().index(),
               head.getVersionsList().stream().map(version -> describe(version, head)).toList()));
     }
@@ -53,9 +56,12 @@ public record VersionRoutes(Catalog catalog) {
   }
 
   private void keep(Exchange exchange) throws IOException {
+    Optional<Long> days = exchange.number("days", 0, MOST_DAYS);
     long count =
-        exchange.number("count", 1, MOST_KEPT).orElseThrow(() -> Exchange.missing("count"));
-    change(exchange, Command.newBuilder().setKeepVersions((int) count));
+        exchange.number("count", 1, MOST_KEPT)
+            .or(() -> days.map(_ -> (long) catalog.current().head().getKeepVersions()))
+            .orElseThrow(() -> Exchange.missing("count or days"));
+    change(exchange, Command.newBuilder().setKeepVersions((int) count).setKeepDays(days.orElse(0L).intValue()));
   }
 
   private void pin(Exchange exchange) throws IOException {

@@ -1,5 +1,7 @@
 package org.seqshard.cluster.catalog;
 
+import java.time.Duration;
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -208,6 +210,38 @@ class CatalogStateTest {
     assertEquals(List.of(), state().samples());
     assertEquals(1, state().nextSampleId());
     refused(Command.newBuilder().setPinVersion(pin));
+  }
+
+  @Test
+  void versionIsRetainedForThirtyDaysAfterTheNextReplacedIt() {
+    CatalogState state = state();
+    for (int hour = 0; hour < 1000; hour++) {
+      state = committed(state, Duration.ofHours(hour), List.of());
+    }
+    assertEquals(30 * 24 + 1, state.head().getVersionsCount());
+    assertTrue(state.head().getSerializedSize() < 12_000);
+
+    state = state.apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
+    state = committed(state, Duration.ofDays(400), List.of());
+    assertEquals(2, state.head().getVersionsCount());
+    assertEquals(1, state.apply(Command.newBuilder().setKeepVersions(1).build()).head().getVersionsCount());
+  }
+
+  @Test
+  void retaggingACohortAgainAndAgainEndsVersionsEarly() {
+    var cohort = IntStream.range(1, 9001).mapToObj(id -> sample(id, "S" + id).build()).toList();
+    CatalogState state = state().apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
+    for (int hour = 0; hour < 8; hour++) {
+      state = committed(state, Duration.ofHours(hour), cohort);
+    }
+    assertEquals(4, state.head().getVersionsCount());
+    assertEquals(4 * 9000 + 1, state.samples().size());
+  }
+
+  private CatalogState committed(CatalogState state, Duration later, List<SampleRecord> started) {
+    var commit = CommitVersion.newBuilder().setParentVersion(state.version()).addAllStarted(started);
+    long start = state().head().getVersionsList().getLast().getCommittedMillis();
+    return state.apply(command(commit).setTimeMillis(start + later.toMillis()).build());
   }
 
   @Test
