@@ -5,7 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
-import { demo, scratch, seqshard, succeed } from "./cluster.js";
+import { demo, launcher, run, scratch, seqshard, succeed } from "./cluster.js";
 
 const { dir, url, token, output } = await demo();
 const browser = await chromium.launch({
@@ -48,6 +48,10 @@ test("a wrong token is refused", async () => {
 
   assert.match(await page.getByRole("alert").innerText(), /does not know the token/);
   assert.ok(await page.getByLabel("Token").isVisible());
+
+  const editor = await open("#sql", "wrong");
+  assert.match(await editor.getByRole("alert").innerText(), /does not know the token/);
+  assert.ok(await editor.locator("#sql").isHidden());
 });
 
 test("the census form runs the SQL that it shows, plots it and downloads it", async () => {
@@ -164,6 +168,82 @@ test("a slow download is named for the version that it holds", async () => {
   const download = await arrives;
   assert.equal(download.suggestedFilename(), "seqshard-version-1.csv");
   assert.equal((await readFile(await download.path(), "utf8")).replaceAll("\r", ""), first);
+});
+
+test("an old version is shown as old, and an admin can pin it", async () => {
+  const address = `${link("SELECT count(*) AS n FROM samples")}&version=1`;
+  const reader = await open(address, (await seqshard("token", "add", "ana")).trim());
+  await reader.getByText("Version 1 is old").waitFor();
+  await reader.getByText("kept until 30 days after").waitFor();
+  await reader.getByRole("button", { name: "Pin this version" }).click();
+  assert.match(await reader.getByRole("alert").innerText(), /versions --pin link-1 --at 1/);
+
+  const page = await open(address);
+  await page.getByRole("button", { name: "Pin this version" }).click();
+  await page.getByText("Pinned as link-1").waitFor();
+  await shoot(page, "old");
+  const { stdout, stderr } = await run(launcher, ["versions", "--days", "45"]);
+  assert.match(stdout, /^1\t20\S+\tlink-1$/m);
+  assert.match(stderr, /newest 10, those of the last 45 days/);
+
+  await page.getByRole("link", { name: "Run on version 2" }).click();
+  await page.getByText("from version 2").waitFor();
+  assert.ok(await page.locator("#old").isHidden());
+});
+
+test("a search for several tags finds the samples that have them all", async () => {
+  const page = await open("#samples");
+  await page.getByText("41 of 41 samples").waitFor();
+  await page.getByLabel("Find").fill("Treated, lung");
+
+  const names = await page.locator("#sample-list td:first-child").allInnerTexts();
+  const both = "SELECT sample FROM samples WHERE tagged(sample, 'lung', 'treated') ORDER BY 1";
+  assert.equal(["sample", ...names, ""].join("\n"), await seqshard("query", both));
+});
+
+test("edited SQL is in the address, and a reload runs it only if it had been run", async () => {
+  const page = await open(link("SELECT 1 AS n"));
+  await shownAsTsv(page);
+  await page.locator("textarea").fill("SELECT '#&+%' AS n");
+  await page.reload();
+  assert.equal(await page.locator("textarea").inputValue(), "SELECT '#&+%' AS n");
+  assert.ok(await page.locator("#result").isHidden());
+
+  await page.getByRole("button", { name: "Run" }).click();
+  assert.equal(new URL(page.url()).hash, link("SELECT '#&+%' AS n"));
+  await page.reload();
+  assert.equal(await shownAsTsv(page), "n\n#&+%\n");
+});
+
+test("a download shows its progress, and stopping it ends its query", async () => {
+  const endless =
+    "SELECT a.locus FROM matches a, regions b WHERE a.motif = 'A' AND b.chrom_start < 90000";
+  const page = await open(link(endless));
+  page.on("download", () => complaints.push("part of an answer was saved"));
+  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByText(/Downloading \S+: [1-9]/).waitFor();
+  await page.getByRole("button", { name: "Stop" }).click();
+  await page.locator("#saving").waitFor({ state: "hidden" });
+
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await page.locator(".card", { hasText: "Running queries" }).getByText("None.").waitFor();
+});
+
+test("an error late in a listing gives its cause", async () => {
+  const page = await open(
+    link(`SELECT locus, 1 / (n - 60000) FROM (SELECT locus, row_number() OVER () AS n
+      FROM (SELECT locus FROM matches WHERE motif = 'A' LIMIT 70000))`),
+  );
+
+  assert.match(await page.getByRole("alert").innerText(), /incomplete.*divides by zero/);
+});
+
+test("small values get an axis that fits them", async () => {
+  const page = await open(link("SELECT sample, bases * 4e-6 / max(bases) OVER () FROM samples"));
+  await shownAsTsv(page);
+
+  const ticks = await page.locator("svg > text").allTextContents();
+  assert.deepEqual(ticks.slice(0, 5), ["0", "1E-6", "2E-6", "3E-6", "4E-6"]);
 });
 
 test("a mistake in the SQL is explained", async () => {

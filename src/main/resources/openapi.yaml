@@ -18,6 +18,7 @@ paths:
         - { name: version, in: query, schema: { type: string }, description: A retained version's number or pin }
         - { name: timeout, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 600 }, description: Seconds }
         - { name: search, in: query, schema: { enum: [auto, seek, scan], default: auto } }
+        - { name: label, in: query, schema: { type: string }, description: Lets /v1/query/failure give the cause of a broken transfer }
       requestBody:
         required: true
         content:
@@ -215,10 +216,23 @@ paths:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/query/failure:
+    get:
+      summary: The error of your last query with this label on this node, for ten minutes
+      parameters: [{ name: label, in: query, required: true, schema: { type: string } }]
+      responses:
+        "200":
+          description: The error that ended the query
+          content: { application/json: { schema: { type: object, properties: { code: { type: string }, message: { type: string } } } } }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/versions/keep:
     post:
-      summary: Set how many of the newest versions are retained (admin)
-      parameters: [{ name: count, in: query, required: true, schema: { type: integer, minimum: 1, maximum: 10000 } }, { $ref: "#/components/parameters/SinceIndex" }]
+      summary: Set which versions are retained (admin)
+      parameters:
+        - { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 10000 }, description: The newest this many. Unchanged if only days is given. }
+        - { name: days, in: query, schema: { type: integer, minimum: 0, maximum: 36500, default: 0 }, description: Also each that was the newest within this many days }
+        - { $ref: "#/components/parameters/SinceIndex" }
       responses:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }
@@ -394,6 +408,7 @@ components:
             type: object
             properties:
               keep: { type: integer }
+              days: { type: integer }
               index: { type: integer, description: For since_index }
               versions:
                 type: array

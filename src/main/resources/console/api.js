@@ -10,8 +10,8 @@ export const session = {
   end: () => sessionStorage.removeItem("token"),
 };
 
-export async function call(path, options = {}) {
-  const headers = { Authorization: `Bearer ${session.token()}` };
+export async function call(path, { token = session.token(), ...options } = {}) {
+  const headers = { Authorization: `Bearer ${token}` };
   const response = await fetch(path, { ...options, headers }).catch(
     explain("The node cannot be reached."),
   );
@@ -29,17 +29,42 @@ export async function call(path, options = {}) {
 const explain = (message) => (cause) => {
   throw cause.name === "AbortError" ? cause : new Error(message, { cause });
 };
-const broken = explain("The transfer broke, so the answer is incomplete.");
 
 export const get = async (path, signal) => (await call(path, { signal })).json();
 
-function post(sql, version, format, signal) {
-  const parameters = new URLSearchParams(version ? { format, version } : { format });
-  return call(`v1/query?${parameters}`, { method: "POST", body: sql, signal });
+/** Gives the version that is read, and the answer's pieces as they arrive. */
+async function post(sql, version, format, signal) {
+  const label = crypto.getRandomValues(new Uint32Array(2)).join("-");
+  const parameters = new URLSearchParams({ format, label, ...(version && { version }) });
+  const response = await call(`v1/query?${parameters}`, { method: "POST", body: sql, signal });
+  const reader = response.body.getReader();
+  async function* pieces() {
+    try {
+      for (let next = await reader.read(); !next.done; next = await reader.read()) {
+        yield next.value;
+      }
+    } catch (cause) {
+      signal?.throwIfAborted();
+      const { message } = await get(`v1/query/failure?label=${label}`, signal).catch(() => ({
+        message: "The transfer broke.",
+      }));
+      throw new Error(`The answer is incomplete. ${message}`, { cause });
+    } finally {
+      reader.cancel().catch(() => {});
+    }
+  }
+  return { version: response.headers.get("Seqshard-Version"), pieces: pieces() };
 }
 
-export async function download(sql, version, format) {
-  return (await post(sql, version, format)).blob().catch(broken);
+export async function download(sql, version, format, signal, onProgress) {
+  const parts = [];
+  let bytes = 0;
+  for await (const piece of (await post(sql, version, format, signal)).pieces) {
+    parts.push(new Blob([piece]));
+    bytes += piece.length;
+    onProgress(bytes);
+  }
+  return new Blob(parts);
 }
 
 const cells = (line) =>
@@ -47,20 +72,21 @@ const cells = (line) =>
 
 /** Gives {version, names, rows, whole}, with every value as text. */
 export async function query(sql, version, signal) {
-  const response = await post(sql, version, "tsv", signal);
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  const answer = await post(sql, version, "tsv", signal);
+  const decoder = new TextDecoder();
   const rows = [];
   let rest = "";
-  let whole = false;
-  while (!whole && rows.length <= MOST_ROWS + 1) {
-    const { value = "", done } = await reader.read().catch(broken);
-    const lines = (rest + value).split("\n");
+  let whole = true;
+  for await (const piece of answer.pieces) {
+    const lines = (rest + decoder.decode(piece, { stream: true })).split("\n");
     rest = lines.pop();
     for (const line of lines) {
       rows.push(cells(line));
     }
-    whole = done;
+    if (rows.length > MOST_ROWS + 1) {
+      whole = false;
+      break;
+    }
   }
-  await reader.cancel();
-  return { version: response.headers.get("Seqshard-Version"), names: rows.shift(), rows, whole };
+  return { version: answer.version, names: rows.shift(), rows, whole };
 }

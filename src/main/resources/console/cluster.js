@@ -1,7 +1,7 @@
 // The cluster's nodes, ranges and work, refreshed while the page is in view.
 
 import { call, get } from "./api.js";
-import { byId, counted, html, showError, table } from "./dom.js";
+import { byId, counted, html, megabytes, showError, table } from "./dom.js";
 
 const REFRESH_MILLIS = 3000;
 /** A node waits 2 s for its peers' reports, and a little for the voters. */
@@ -9,7 +9,6 @@ const PATIENCE_MILLIS = 5000;
 const page = byId("cluster");
 let asking = false;
 
-const size = (bytes) => `${(bytes / 1e6).toLocaleString("en", { maximumFractionDigits: 1 })} MB`;
 const state = (node) =>
   [node.up ? "up" : "DOWN", node.voter && "voter", node.draining && "draining"]
     .filter(Boolean)
@@ -55,7 +54,7 @@ function draw(status, queries) {
         n.zone,
         state(n),
         n.ranges,
-        size(n.bytes),
+        megabytes(n.bytes),
         n.queries,
       ]),
     ),
@@ -79,7 +78,7 @@ function draw(status, queries) {
           r.kind,
           `0x${r.low}`,
           r.files,
-          size(r.bytes),
+          megabytes(r.bytes),
           r.available,
           r.replicas.join("  "),
         ]),

@@ -46,5 +46,8 @@ export function showError(error) {
   byId("error").textContent = error?.message ?? "";
 }
 
+export const megabytes = (bytes) =>
+  `${(bytes / 1e6).toLocaleString("en", { maximumFractionDigits: 1 })} MB`;
+
 export const counted = (count, noun) =>
   `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;

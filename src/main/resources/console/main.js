@@ -1,6 +1,6 @@
 // Shows the page that the address names, once there is a token.
 
-import { session } from "./api.js";
+import { call, session } from "./api.js";
 import { openCensus } from "./census.js";
 import { openCluster } from "./cluster.js";
 import { byId, showError } from "./dom.js";
@@ -37,11 +37,25 @@ function navigate() {
   PAGES.get(name)(new URLSearchParams(parameters)).catch(showError);
 }
 
+async function signIn(form) {
+  const token = form.elements.token.value.trim();
+  if (/[^!-~]/.test(token)) {
+    throw new Error("A token has no spaces or accents.");
+  }
+  // Without a quorum this call fails, but the cluster page is then needed most.
+  await call("v1/names", { token }).catch((error) => {
+    if (error.code !== "NO_QUORUM") {
+      throw error;
+    }
+  });
+  session.start(token);
+  form.reset();
+  navigate();
+}
+
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  session.start(event.target.elements.token.value.trim());
-  event.target.reset();
-  navigate();
+  signIn(event.target).catch(showError);
 });
 byId("sign-out").addEventListener("click", () => {
   session.end();

@@ -26,13 +26,18 @@ function groups(points, tagsOf) {
 
 function ticks(values) {
   const low = values.reduce((a, b) => Math.min(a, b), 0);
-  const high = values.reduce((a, b) => Math.max(a, b), 1);
+  const high = values.reduce((a, b) => Math.max(a, b), 0) || (low < 0 ? 0 : 1);
   const rough = (high - low) / 6;
   const power = 10 ** Math.floor(Math.log10(rough));
   const round = [1, 2, 5, 10].map((n) => n * power).find((n) => n >= rough);
   const step = values.every(Number.isInteger) ? Math.max(1, round) : round;
   const first = Math.floor(low / step);
   return Array.from({ length: Math.ceil(high / step) - first + 1 }, (_, i) => (first + i) * step);
+}
+
+function tickText(mark, step) {
+  const notation = step < 1e-4 && mark !== 0 ? "scientific" : "compact";
+  return mark.toLocaleString("en", { notation, maximumSignificantDigits: 3 });
 }
 
 function median(points) {
@@ -85,7 +90,7 @@ export function plot(measure, points, tagsOf) {
     svg(
       "text",
       { x: x(mark), y: bottom + 14, "text-anchor": "middle" },
-      mark.toLocaleString("en", { notation: "compact" }),
+      tickText(mark, marks[1] - marks[0]),
     ),
   ]);
   const which = tagged.length > MOST_TAGS ? `the ${MOST_TAGS} commonest tags` : "tag";

@@ -1,10 +1,11 @@
 // Runs a query and shows its answer.
 
-import { download, query } from "./api.js";
-import { byId, counted, html, isNumeric, showError, table } from "./dom.js";
+import { call, download, get, query } from "./api.js";
+import { byId, counted, html, isNumeric, megabytes, showError, table } from "./dom.js";
 import { plot } from "./plot.js";
 
 let running = new AbortController();
+let saving = new AbortController();
 let shown;
 
 export const linkTo = (parameters) => `#sql?${new URLSearchParams(parameters)}`;
@@ -24,6 +25,7 @@ function setBusy(busy) {
   byId("result").hidden = false;
   byId("cancel").hidden = !busy;
   byId("keep").hidden = busy;
+  byId("age").hidden = busy;
 }
 
 /** A plot if the answer has one row a sample and ends in a number; else nothing. */
@@ -47,6 +49,37 @@ async function plotsOf({ names, rows, version, whole }, listsEverySample, signal
   return points.length > 0 ? [plot(names[last], points, tagsOf)] : [];
 }
 
+/** Says whether the shown version is still the newest, and how long a link to it will work. */
+function showAge({ keep, days, versions }) {
+  const own = versions.find(({ version }) => `${version}` === shown.version);
+  const newest = versions.at(-1);
+  const pins = own?.pins ?? [];
+  const rule =
+    days > 0 ? `until ${counted(days, "day")} after the next version` : `among the newest ${keep}`;
+  const old = own !== newest;
+  const when = own?.committed ? `, from ${new Date(own.committed).toLocaleString()}` : "";
+  byId("old").hidden = !old;
+  byId("old-text").textContent = `Version ${shown.version} is old${when}.`;
+  byId("newest").textContent = `Run on version ${newest.version}`;
+  byId("newest").href = linkTo({ sql: shown.sql });
+  byId("kept").textContent =
+    pins.length > 0 ? `Pinned as ${pins.join(", ")}.` : `The version is kept ${rule}.`;
+  byId("pin").hidden = pins.length > 0;
+}
+
+async function pin() {
+  showError(null);
+  const { version } = shown;
+  const name = `link-${version}`;
+  const pinned = await call(`v1/pins?${new URLSearchParams({ name, version })}`, {
+    method: "POST",
+  }).catch((error) => {
+    const advice = ` Ask an admin to run: seqshard versions --pin ${name} --at ${version}`;
+    throw error.code === "FORBIDDEN" ? new Error(error.message + advice) : error;
+  });
+  showAge(await pinned.json());
+}
+
 /** `listsEverySample` says that a sample which the answer leaves out was not asked about. */
 export async function run(sql, { version, listsEverySample = false }) {
   clearResult();
@@ -59,7 +92,10 @@ export async function run(sql, { version, listsEverySample = false }) {
     const start = performance.now();
     const answer = await query(sql, version, signal);
     const millis = Math.round(performance.now() - start);
-    const plots = await plotsOf(answer, listsEverySample, signal);
+    const [plots, versions] = await Promise.all([
+      plotsOf(answer, listsEverySample, signal),
+      get("v1/versions", signal),
+    ]);
     signal.throwIfAborted();
     byId("answer").replaceChildren(table(answer.names, answer.rows), ...plots);
     const size = counted(answer.rows.length, "row");
@@ -68,6 +104,7 @@ export async function run(sql, { version, listsEverySample = false }) {
       : `Stopped after ${size} of version ${answer.version}. Download the answer to get all of it.`;
     shown = { sql, version: answer.version };
     byId("permalink").href = linkTo(shown);
+    showAge(versions);
     setBusy(false);
   } catch (error) {
     if (!signal.aborted) {
@@ -77,15 +114,37 @@ export async function run(sql, { version, listsEverySample = false }) {
   }
 }
 
+function setSaving(busy) {
+  byId("saving").hidden = !busy;
+  byId("download").disabled = busy;
+}
+
 async function save() {
   showError(null);
   // Another answer may be shown by the time this one has arrived.
   const { sql, version } = shown;
   const format = byId("format").value;
-  const href = URL.createObjectURL(await download(sql, version, format));
-  html("a", { href, download: `seqshard-version-${version}.${format}` }).click();
-  URL.revokeObjectURL(href);
+  const name = `seqshard-version-${version}.${format}`;
+  const progress = (bytes) => {
+    byId("saved").textContent = `Downloading ${name}: ${megabytes(bytes)}`;
+  };
+  saving = new AbortController();
+  progress(0);
+  setSaving(true);
+  try {
+    const href = URL.createObjectURL(await download(sql, version, format, saving.signal, progress));
+    html("a", { href, download: name }).click();
+    URL.revokeObjectURL(href);
+  } catch (error) {
+    if (!saving.signal.aborted) {
+      throw error;
+    }
+  } finally {
+    setSaving(false);
+  }
 }
 
 byId("cancel").addEventListener("click", clearResult);
 byId("download").addEventListener("click", () => save().catch(showError));
+byId("stop-saving").addEventListener("click", () => saving.abort());
+byId("pin").addEventListener("click", () => pin().catch(showError));

@@ -95,7 +95,7 @@ public final class CatalogState {
             .addVoters(founder.getName())
             .setNextRangeId(1)
             .setKeepVersions(Retention.DEFAULT_VERSIONS)
-.setKeepDays(Retention.DEFAULT_DAYS)
+            .setKeepDays(Retention.DEFAULT_DAYS)
             .addVersions(VersionRecord.getDefaultInstance())
             .putUsers(admin.getName(), admin);
     return of(CatalogImage.newBuilder().setFormat(FORMAT).setHead(head).addNodes(founder).build());

@@ -1,9 +1,9 @@
 package org.seqshard.cluster.catalog;
 
 import com.google.common.primitives.Longs;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
-import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -79,7 +79,9 @@ final class Retention {
 
   /** Ends the versions that nothing keeps, and keeps of the records those that the rest show. */
   static void trim(Draft draft, List<SampleRecord> records) {
-    long firstRecent = Math.min(draft.head.getVersion() - draft.head.getKeepVersions() + 1, firstByAge(draft, records));
+    long firstRecent =
+        Math.min(
+            draft.head.getVersion() - draft.head.getKeepVersions() + 1, firstByAge(draft, records));
     var pinned = new TreeSet<>(draft.head.getPinsMap().values());
     List<VersionRecord> kept =
         draft.head.getVersionsList().stream()
@@ -103,13 +105,16 @@ final class Retention {
     long since = draft.millis - Duration.ofDays(draft.head.getKeepDays()).toMillis();
     long first = draft.head.getVersion();
     for (VersionRecord version : draft.head.getVersionsList().reversed()) {
-      if (draft.head.getKeepDays() == 0 || version.getVersion() != first || version.getCommittedMillis() <= since) {
+      if (draft.head.getKeepDays() == 0
+          || version.getVersion() != first
+          || version.getCommittedMillis() <= since) {
         break;
       }
       first--;
     }
     long[] ends = records.stream().mapToLong(SampleRecord::getUntilVersion).sorted().toArray();
-    long firstWithRoom = ends.length > MAX_ENDED_RECORDS ? ends[ends.length - MAX_ENDED_RECORDS - 1] : 0;
+    long firstWithRoom =
+        ends.length > MAX_ENDED_RECORDS ? ends[ends.length - MAX_ENDED_RECORDS - 1] : 0;
     return Longs.max(first, firstWithRoom, draft.head.getVersion() - MAX_KEEP_VERSIONS + 1);
   }
 

@@ -3,7 +3,8 @@ package org.seqshard.common.api;
 import java.util.List;
 
 /**
- * The newest {@code keep} versions are retained, those that were the newest in the last {@code days} days, and the pinned ones.
+ * The newest {@code keep} versions are retained, those that were the newest in the last {@code
+ * days} days, and the pinned ones.
  *
  * @param index of the newest catalog state that the node knows
  */

@@ -40,7 +40,11 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private static final int LIGHT_BODY_BYTES = 64 << 10;
 
   public List<Route> routes() {
-    return List.of(Route.post("/v1/query", Access.READER, this::query).evenWithoutQuorum());
+    var failures = new LabelledFailures();
+    return List.of(
+        Route.post("/v1/query", Access.READER, failures.remembering(this::query))
+            .evenWithoutQuorum(),
+        failures.route());
   }
 
   private void query(Exchange exchange) throws IOException {

@@ -36,7 +36,7 @@ public record VersionRoutes(Catalog catalog) {
       exchange.sendJson(
           new Versions(
               head.getKeepVersions(),
- head.getKeepDays(),
+              head.getKeepDays(),
               catalog.current().index(),
               head.getVersionsList().stream().map(version -> describe(version, head)).toList()));
     }
@@ -58,10 +58,13 @@ public record VersionRoutes(Catalog catalog) {
   private void keep(Exchange exchange) throws IOException {
     Optional<Long> days = exchange.number("days", 0, MOST_DAYS);
     long count =
-        exchange.number("count", 1, MOST_KEPT)
+        exchange
+            .number("count", 1, MOST_KEPT)
             .or(() -> days.map(_ -> (long) catalog.current().head().getKeepVersions()))
             .orElseThrow(() -> Exchange.missing("count or days"));
-    change(exchange, Command.newBuilder().setKeepVersions((int) count).setKeepDays(days.orElse(0L).intValue()));
+    change(
+        exchange,
+        Command.newBuilder().setKeepVersions((int) count).setKeepDays(days.orElse(0L).intValue()));
   }
 
   private void pin(Exchange exchange) throws IOException {

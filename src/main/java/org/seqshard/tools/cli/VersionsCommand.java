@@ -31,10 +31,14 @@ final class VersionsCommand implements Callable<Integer> {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Retain the newest N versions besides the pinned ones, and without --days no others.")
+      description =
+          "Retain the newest N versions besides the pinned ones, and without --days no others.")
   private @Nullable Integer keep;
 
-  @Option(names = "--days", paramLabel = "N", description = "Also retain each version that was the newest in the last N days.")
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      description = "Also retain each version that was the newest in the last N days.")
   private @Nullable Integer days;
 
   @Mixin private final Connection connection = new Connection();
@@ -50,12 +54,14 @@ final class VersionsCommand implements Callable<Integer> {
         client.administer(Call.delete("/v1/pins").with("name", unpin), Versions.class);
       }
       if (keep != null || days != null) {
-        client.administer(Call.post("/v1/versions/keep").with("count", keep).with("days", days), Versions.class);
+        client.administer(
+            Call.post("/v1/versions/keep").with("count", keep).with("days", days), Versions.class);
       }
       Versions retained = client.versions();
       System.err.printf(
           "Retained: the newest %d,%s and the pinned ones.%n",
-          retained.keep(), retained.days() > 0 ? " those of the last " + retained.days() + " days," : "");
+          retained.keep(),
+          retained.days() > 0 ? " those of the last " + retained.days() + " days," : "");
       Terminal.table(
           List.of("version", "committed", "pins"),
           retained.versions().stream()

@@ -1,7 +1,5 @@
 package org.seqshard.cluster.catalog;
 
-import java.time.Duration;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -9,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.seqshard.common.SeqshardException;
@@ -224,13 +224,15 @@ class CatalogStateTest {
     state = state.apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
     state = committed(state, Duration.ofDays(400), List.of());
     assertEquals(2, state.head().getVersionsCount());
-    assertEquals(1, state.apply(Command.newBuilder().setKeepVersions(1).build()).head().getVersionsCount());
+    assertEquals(
+        1, state.apply(Command.newBuilder().setKeepVersions(1).build()).head().getVersionsCount());
   }
 
   @Test
   void retaggingACohortAgainAndAgainEndsVersionsEarly() {
     var cohort = IntStream.range(1, 9001).mapToObj(id -> sample(id, "S" + id).build()).toList();
-    CatalogState state = state().apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
+    CatalogState state =
+        state().apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
     for (int hour = 0; hour < 8; hour++) {
       state = committed(state, Duration.ofHours(hour), cohort);
     }
@@ -239,7 +241,8 @@ class CatalogStateTest {
   }
 
   private CatalogState committed(CatalogState state, Duration later, List<SampleRecord> started) {
-    var commit = CommitVersion.newBuilder().setParentVersion(state.version()).addAllStarted(started);
+    var commit =
+        CommitVersion.newBuilder().setParentVersion(state.version()).addAllStarted(started);
     long start = state().head().getVersionsList().getLast().getCommittedMillis();
     return state.apply(command(commit).setTimeMillis(start + later.toMillis()).build());
   }

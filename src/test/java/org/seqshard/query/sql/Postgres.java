@@ -1,15 +1,16 @@
 package org.seqshard.query.sql;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A server from Debian's package, which listens only on a socket in its own folder. */
 final class Postgres implements AutoCloseable {
@@ -38,8 +39,7 @@ final class Postgres implements AutoCloseable {
   /** What the script prints, with a space between a row's values. Errors are not printed. */
   String script(String text) throws IOException {
     Files.writeString(folder.resolve("script.sql"), text);
-    return run(
-        "psql", "-XqAt", "-F ", "-Pnull=null", "-h" + folder, "-fscript.sql", "-dpostgres");
+    return run("psql", "-XqAt", "-F ", "-Pnull=null", "-h" + folder, "-fscript.sql", "-dpostgres");
   }
 
   private String run(String program, String... arguments) throws IOException {

@@ -1,29 +1,29 @@
 package org.seqshard.query.sql;
 
-import java.io.IOException;
-import com.google.common.io.Resources;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import org.seqshard.common.SeqshardException;
-import java.util.Random;
-import com.google.common.primitives.Doubles;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import com.google.common.base.Splitter;
-import org.junit.jupiter.api.Test;
-import org.seqshard.formats.text.InputFile;
-import java.util.List;
-import org.seqshard.formats.regions.RegionOptions;
-import org.junit.jupiter.api.io.TempDir;
-import org.seqshard.formats.sheet.SampleInput;
-import org.seqshard.formats.regions.TrackInput;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import com.google.common.primitives.Doubles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.regions.RegionOptions;
+import org.seqshard.formats.regions.TrackInput;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.text.InputFile;
 import org.seqshard.tools.reference.Reference;
 
 /**
@@ -37,7 +37,8 @@ class PostgresAgreesTest {
 
   private final Random random = new Random(SEED);
   private final Reference reference =
-      new Reference(List.of(sample("A", "gene", "peak"), sample("B", "gene", "peak"), sample("C", "gene")));
+      new Reference(
+          List.of(sample("A", "gene", "peak"), sample("B", "gene", "peak"), sample("C", "gene")));
 
   @Test
   void generatedQueriesAgree(@TempDir Path folder) throws IOException {
@@ -79,7 +80,12 @@ class PostgresAgreesTest {
   /** Sorted, with one spelling of each truth and number. */
   private static List<String> alike(List<String> rows) {
     return rows.stream()
-        .map(row -> Splitter.on(' ').splitToStream(row).map(PostgresAgreesTest::alike).collect(joining(" ")))
+        .map(
+            row ->
+                Splitter.on(' ')
+                    .splitToStream(row)
+                    .map(PostgresAgreesTest::alike)
+                    .collect(joining(" ")))
         .sorted()
         .toList();
   }
@@ -104,7 +110,8 @@ class PostgresAgreesTest {
   private String copy(String table, String columns, String condition) {
     String query = "SELECT %s FROM %s WHERE %s".formatted(columns, table, condition);
     return "COPY %s (%s) FROM stdin (DELIMITER ' ', NULL 'null');%n%s%n\\.%n"
-        .formatted(table, columns, String.join("\n", Answers.lines(Answers.UNPUSHED, query, reference)));
+        .formatted(
+            table, columns, String.join("\n", Answers.lines(Answers.UNPUSHED, query, reference)));
   }
 
   /** Few and short, so that values repeat, are NULL and meet in every way. */
@@ -118,16 +125,21 @@ class PostgresAgreesTest {
         bed.append("c%d\t%d\t%d".formatted(1 + i % 2, start, start + random.nextInt(12)));
         if (track.equals("gene")) {
           bed.append(
-              "\tg%d\t%s\t%c".formatted(random.nextInt(3), random.nextInt(6) / 2.0, "+-".charAt(i / 2)));
+              "\tg%d\t%s\t%c"
+                  .formatted(random.nextInt(3), random.nextInt(6) / 2.0, "+-".charAt(i / 2)));
         }
         bed.append('\n');
       }
-      beds.put(track, new TrackInput(InputFile.ofText("t.bed", bed.toString()), RegionOptions.DEFAULT));
+      beds.put(
+          track, new TrackInput(InputFile.ofText("t.bed", bed.toString()), RegionOptions.DEFAULT));
     }
     return new SampleInput(name, List.of(), Map.of(), InputFile.ofText("t.fa", fasta), beds);
   }
 
   private String letters() {
-    return random.ints(random.nextInt(20, 26), 0, 4).mapToObj(i -> "" + "ACGT".charAt(i)).collect(joining());
+    return random
+        .ints(random.nextInt(20, 26), 0, 4)
+        .mapToObj(i -> "" + "ACGT".charAt(i))
+        .collect(joining());
   }
 }

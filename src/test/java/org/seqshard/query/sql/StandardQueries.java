@@ -1,15 +1,15 @@
 package org.seqshard.query.sql;
 
-import java.util.Collections;
-import com.google.common.base.Splitter;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.Random;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Splitter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Random typed queries that mean the same to PostgreSQL, and whose answers do not depend on the
@@ -46,7 +46,10 @@ final class StandardQueries {
     return switch (random.nextInt(8)) {
       case 0 ->
           "(%s) %s (%s)"
-              .formatted(query, pick("UNION", "UNION ALL", "EXCEPT", "INTERSECT"), select(types, List.of(), 1));
+              .formatted(
+                  query,
+                  pick("UNION", "UNION ALL", "EXCEPT", "INTERSECT"),
+                  select(types, List.of(), 1));
       case 1 ->
           IntStream.rangeClosed(1, types.size())
               .mapToObj(column -> column + pick("", " DESC", " NULLS FIRST"))
@@ -58,7 +61,9 @@ final class StandardQueries {
   private String select(List<Type> types, List<Value> outer, int depth) {
     From from = from(depth);
     List<Value> scope = both(from.columns, outer);
-    String rest = " FROM %s WHERE %s AND %s".formatted(from.sql, from.where, pick(() -> "TRUE", () -> condition(scope, depth)));
+    String rest =
+        " FROM %s WHERE %s AND %s"
+            .formatted(from.sql, from.where, pick(() -> "TRUE", () -> condition(scope, depth)));
     List<Value> visible = scope;
     int kind = random.nextInt(6);
     if (kind < 2) {
@@ -69,9 +74,14 @@ final class StandardQueries {
         String list = keys.stream().map(Value::sql).collect(joining(", "));
         rest += pick(" GROUP BY %s", " GROUP BY %s", " GROUP BY ROLLUP(%s)").formatted(list);
       }
-      rest += " HAVING count(*) >= %d AND %s".formatted(random.nextInt(2), random.nextBoolean() ? "TRUE" : condition(visible, 0));
+      rest +=
+          " HAVING count(*) >= %d AND %s"
+              .formatted(random.nextInt(2), random.nextBoolean() ? "TRUE" : condition(visible, 0));
     } else if (kind == 2) {
-      visible = both(List.of(pick(scope)), PLAIN.stream().map(type -> window(type, from.columns)).toList());
+      visible =
+          both(
+              List.of(pick(scope)),
+              PLAIN.stream().map(type -> window(type, from.columns)).toList());
     }
     List<String> items = new ArrayList<>();
     for (Type type : types) {
@@ -90,16 +100,24 @@ final class StandardQueries {
     String tables = "%s %s JOIN %s".formatted(left.sql, kind, right.sql);
     String where = left.where + " AND " + right.where;
     List<Value> columns = both(left.columns, right.columns);
-    if (random.nextInt(3) == 0 && Stream.of(left, right).allMatch(side -> side.columns.getFirst().sql.endsWith(".sample"))) {
+    if (random.nextInt(3) == 0
+        && Stream.of(left, right)
+            .allMatch(side -> side.columns.getFirst().sql.endsWith(".sample"))) {
       List<Value> shared = Collections.nCopies(5, new Value("sample", Type.TEXT));
       return new From(tables + " USING (sample)", where, both(shared, columns));
     }
     Type key = pick(List.of(Type.INTEGER, Type.TEXT));
     String on = column(key, left.columns) + " = " + column(key, right.columns);
-    if (!kind.equals("FULL") && has(Type.LOCUS, left.columns) && has(Type.LOCUS, right.columns) && random.nextBoolean()) {
+    if (!kind.equals("FULL")
+        && has(Type.LOCUS, left.columns)
+        && has(Type.LOCUS, right.columns)
+        && random.nextBoolean()) {
       on = fit(left.columns, right.columns);
     }
-    return new From(tables + " ON " + on + pick(() -> "", () -> " AND " + condition(columns, 0)), where, columns);
+    return new From(
+        tables + " ON " + on + pick(() -> "", () -> " AND " + condition(columns, 0)),
+        where,
+        columns);
   }
 
   private From table(int depth) {
@@ -107,8 +125,14 @@ final class StandardQueries {
     return switch (random.nextInt(depth > 0 ? 7 : 6)) {
       case 0 -> table("samples", alias, "TRUE", "sample:2 contigs:0 bases:0");
       case 1 -> table("matches", alias, SEARCH.formatted(alias + "."), PLACE + " mismatches:0");
-      case 2 -> table("(SELECT * FROM matches WHERE " + SEARCH.formatted("") + ")", alias, "TRUE", PLACE + " mismatches:0");
-      case 6 -> table("(" + select(PLAIN, List.of(), depth - 1) + ")", alias, "TRUE", "v0:0 v1:1 v2:2");
+      case 2 ->
+          table(
+              "(SELECT * FROM matches WHERE " + SEARCH.formatted("") + ")",
+              alias,
+              "TRUE",
+              PLACE + " mismatches:0");
+      case 6 ->
+          table("(" + select(PLAIN, List.of(), depth - 1) + ")", alias, "TRUE", "v0:0 v1:1 v2:2");
       default -> table("regions", alias, "TRUE", PLACE + " name:2 score:1");
     };
   }
@@ -117,7 +141,10 @@ final class StandardQueries {
   private static From table(String table, String alias, String where, String columns) {
     List<Value> values =
         Splitter.on(' ').withKeyValueSeparator(':').split(columns).entrySet().stream()
-            .map(c -> new Value(alias + "." + c.getKey(), Type.values()[Integer.parseInt(c.getValue())]))
+            .map(
+                c ->
+                    new Value(
+                        alias + "." + c.getKey(), Type.values()[Integer.parseInt(c.getValue())]))
             .toList();
     return new From(table + " " + alias, where, values);
   }
@@ -129,9 +156,24 @@ final class StandardQueries {
     String number = column(pick(List.of(Type.INTEGER, Type.REAL)), rows);
     String call =
         switch (type) {
-          case INTEGER -> pick("count(*)", "count(%2$s)", "count(DISTINCT %2$s)", "sum(%s)", "sum(DISTINCT %s)", "max(%s)").formatted(x, any);
+          case INTEGER ->
+              pick(
+                      "count(*)",
+                      "count(%2$s)",
+                      "count(DISTINCT %2$s)",
+                      "sum(%s)",
+                      "sum(DISTINCT %s)",
+                      "max(%s)")
+                  .formatted(x, any);
           case REAL ->
-              pick("sum(%s)", "avg(%2$s)", "min(%s)", "var_samp(%2$s)", "median(%2$s)", "median(DISTINCT %2$s)", "corr(%s, %s)",
+              pick(
+                      "sum(%s)",
+                      "avg(%2$s)",
+                      "min(%s)",
+                      "var_samp(%2$s)",
+                      "median(%2$s)",
+                      "median(DISTINCT %2$s)",
+                      "corr(%s, %s)",
                       "percentile_cont(0.25) WITHIN GROUP (ORDER BY %2$s)",
                       "percentile_cont(0.875) WITHIN GROUP (ORDER BY %2$s DESC)")
                   .formatted(x, number);
@@ -145,7 +187,10 @@ final class StandardQueries {
     String x = column(type, rows);
     String order = "ORDER BY " + x + pick("", " DESC");
     String call =
-        pick(type == Type.INTEGER ? List.of("rank()", "dense_rank()", "count(%s)", "sum(%s)") : List.of("min(%s)", "max(%s)", "first_value(%s)"));
+        pick(
+            type == Type.INTEGER
+                ? List.of("rank()", "dense_rank()", "count(%s)", "sum(%s)")
+                : List.of("min(%s)", "max(%s)", "first_value(%s)"));
     String partition = pick("", "PARTITION BY " + column(pick(PLAIN), rows) + " ");
     return cast("%s OVER (%s%s)".formatted(call.formatted(x), partition, order), type);
   }
@@ -160,10 +205,18 @@ final class StandardQueries {
     String b = pick(column(type, scope), literal(type));
     return switch (random.nextInt(depth > 0 ? 11 : 10)) {
       case 0 -> "%s(%s, %s)".formatted(pick("coalesce", "nullif", "greatest", "least"), a, b);
-      case 1 -> "CASE WHEN %s THEN %s%s END".formatted(condition(scope, depth - 1), a, pick("", " ELSE " + b));
+      case 1 ->
+          "CASE WHEN %s THEN %s%s END"
+              .formatted(condition(scope, depth - 1), a, pick("", " ELSE " + b));
       case 2, 3 ->
           (switch (type) {
-                case INTEGER -> pick("(%s + %s)", "(%s * %s)", "(%s / nullif(%s, 0))", "(%s %% 3)", "CAST(CAST(%s AS TEXT) AS BIGINT)");
+                case INTEGER ->
+                    pick(
+                        "(%s + %s)",
+                        "(%s * %s)",
+                        "(%s / nullif(%s, 0))",
+                        "(%s %% 3)",
+                        "CAST(CAST(%s AS TEXT) AS BIGINT)");
                 case REAL -> pick("(%s - %s)", "abs(%s)", "(%s / 4)");
                 default -> pick("(%s || %s)", "upper(%s)", "left(%s, 1)", "concat(%s, '_', %s)");
               })
@@ -187,20 +240,39 @@ final class StandardQueries {
     String operator = pick("=", "=", "<>", "<", ">=");
     return switch (random.nextInt(depth > 0 ? 12 : 7)) {
       case 0 -> column(pick(PLAIN), scope) + pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
-      case 1 -> pick("%s IN (%s, %s)", "%s NOT IN (%s, %s)", "%s BETWEEN %s AND %s", "%s IS DISTINCT FROM %s").formatted(a, b, column(type, scope));
-      case 2 -> "%s(%s %s %s)".formatted(pick("", "NOT "), condition(scope, depth - 1), pick("AND", "OR"), condition(scope, depth - 1));
+      case 1 ->
+          pick(
+                  "%s IN (%s, %s)",
+                  "%s NOT IN (%s, %s)", "%s BETWEEN %s AND %s", "%s IS DISTINCT FROM %s")
+              .formatted(a, b, column(type, scope));
+      case 2 ->
+          "%s(%s %s %s)"
+              .formatted(
+                  pick("", "NOT "),
+                  condition(scope, depth - 1),
+                  pick("AND", "OR"),
+                  condition(scope, depth - 1));
       case 3 ->
           has(Type.LOCUS, scope)
-              ? pick("", "NOT ") + pick(fit(scope, scope), "inside(%s, '%s')".formatted(column(Type.LOCUS, scope), pick("gene", "peak")))
+              ? pick("", "NOT ")
+                  + pick(
+                      fit(scope, scope),
+                      "inside(%s, '%s')".formatted(column(Type.LOCUS, scope), pick("gene", "peak")))
               : "TRUE";
       case 7, 8 -> "%sEXISTS (%s)".formatted(pick("", "NOT "), subQuery(type, scope, depth));
-      case 9, 10 -> "%s %s (%s)".formatted(a, pick("IN", "NOT IN", operator + " ANY", operator + " ALL"), subQuery(type, scope, depth));
+      case 9, 10 ->
+          "%s %s (%s)"
+              .formatted(
+                  a,
+                  pick("IN", "NOT IN", operator + " ANY", operator + " ALL"),
+                  subQuery(type, scope, depth));
       default -> "%s %s %s".formatted(value(type, scope, depth), operator, b);
     };
   }
 
   private String fit(List<Value> a, List<Value> b) {
-    return pick("inside(%s, %s)", "overlapping(%s, %s)", "near(%s, %s, 2)").formatted(column(Type.LOCUS, a), column(Type.LOCUS, b));
+    return pick("inside(%s, %s)", "overlapping(%s, %s)", "near(%s, %s, 2)")
+        .formatted(column(Type.LOCUS, a), column(Type.LOCUS, b));
   }
 
   private static boolean has(Type type, List<Value> scope) {

@@ -128,7 +128,9 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
         && call.operand(0) instanceof SqlCall aggregate
         && aggregate.getKind() == SqlKind.STRING_AGG
         && aggregate.getOperandList().getLast() instanceof SqlNodeList) {
-      throw new Mistake(call, "string_agg takes ORDER BY or FILTER, not both. Give it CASE WHEN condition THEN text END.");
+      throw new Mistake(
+          call,
+          "string_agg takes ORDER BY or FILTER, not both. Give it CASE WHEN condition THEN text END.");
     }
     checkRows(call);
     call.getOperandList().stream()

@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.language;
 
-import org.apache.calcite.sql.type.SqlTypeUtil;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +29,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.AggregatingSelectScope;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlRexConvertlet;
@@ -194,12 +194,15 @@ final class Converter extends SqlToRelConverter {
     RelDataType to = context.getValidator().getValidatedNodeTypeIfKnown(call);
     RelDataType from = context.getValidator().getValidatedNodeTypeIfKnown(value);
     if (to == null || from == null || !canFail(from, to)) {
-      return Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(call)).convertCall(context, call);
+      return Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(call))
+          .convertCall(context, call);
     }
     RexBuilder rex = context.getRexBuilder();
     String source = call.getKind() == SqlKind.CAST ? ErrorReport.asTyped(value) : "";
     return rex.makeCall(
-        to, Functions.CHECKED_CAST, List.of(context.convertExpression(value), rex.makeLiteral(source)));
+        to,
+        Functions.CHECKED_CAST,
+        List.of(context.convertExpression(value), rex.makeLiteral(source)));
   }
 
   private static boolean canFail(RelDataType from, RelDataType to) {

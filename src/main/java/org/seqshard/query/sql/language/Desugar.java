@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.language;
 
-import org.apache.calcite.sql.fun.SqlCase;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +23,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -147,7 +147,14 @@ final class Desugar extends SqlShuttle {
     SqlOperator operator = Operators.resolve(call.getOperator());
     if (operator.getKind() == SqlKind.STRING_AGG && call.operandCount() > 0) {
       // Calcite types it as its operand, though it is NULL for no rows.
-      call.setOperand(0, new SqlCase(position, null, SqlNodeList.of(SqlLiteral.createBoolean(true, position)), SqlNodeList.of(call.<SqlNode>operand(0)), SqlLiteral.createNull(position)));
+      call.setOperand(
+          0,
+          new SqlCase(
+              position,
+              null,
+              SqlNodeList.of(SqlLiteral.createBoolean(true, position)),
+              SqlNodeList.of(call.<SqlNode>operand(0)),
+              SqlLiteral.createNull(position)));
     }
     if (operator.equals(Functions.MEDIAN)) {
       List<SqlNode> operands = new ArrayList<>(call.getOperandList());
@@ -161,12 +168,17 @@ final class Desugar extends SqlShuttle {
   }
 
   private static SqlNode percentile(SqlNode function, SqlNodeList order) {
-    if (!(function instanceof SqlCall call && Operators.resolve(call.getOperator()).equals(Functions.PERCENTILE_CONT))) {
+    if (!(function instanceof SqlCall call
+        && Operators.resolve(call.getOperator()).equals(Functions.PERCENTILE_CONT))) {
       throw new Mistake(function, "Only percentile_cont takes WITHIN GROUP.");
     }
     BigDecimal fraction =
         call.operand(0) instanceof SqlNumericLiteral number ? number.bigDecimalValue() : null;
-    if (fraction == null || fraction.signum() < 0 || fraction.doubleValue() > 1 || order.size() != 1 || call.getFunctionQuantifier() != null) {
+    if (fraction == null
+        || fraction.signum() < 0
+        || fraction.doubleValue() > 1
+        || order.size() != 1
+        || call.getFunctionQuantifier() != null) {
       throw new Mistake(call, Functions.PERCENTILE_CONT.getAllowedSignatures());
     }
     SqlNode key = order.getFirst();
@@ -183,7 +195,8 @@ final class Desugar extends SqlShuttle {
    * Calcite's DECIMAL cuts digits off, all of them if no scale is given, and a comparison forgets
    * the length of a VARCHAR. So those become a double and plain text, rounded or cut.
    */
-  private static SqlNode cast(SqlOperator cast, SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
+  private static SqlNode cast(
+      SqlOperator cast, SqlNode value, SqlDataTypeSpec type, SqlParserPos position) {
     int precision =
         type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getPrecision() : -1;
     int scale = type.getTypeNameSpec() instanceof SqlBasicTypeNameSpec t ? t.getScale() : -1;
@@ -202,7 +215,8 @@ final class Desugar extends SqlShuttle {
     };
   }
 
-  private static SqlNode cast(SqlOperator cast, SqlNode value, SqlTypeName type, SqlParserPos position) {
+  private static SqlNode cast(
+      SqlOperator cast, SqlNode value, SqlTypeName type, SqlParserPos position) {
     return cast.createCall(
         position, value, new SqlDataTypeSpec(new SqlBasicTypeNameSpec(type, position), position));
   }

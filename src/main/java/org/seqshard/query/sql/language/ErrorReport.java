@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.language;
 
-import org.apache.calcite.sql.SqlNode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +12,7 @@ import java.util.regex.Pattern;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.seqshard.common.ErrorCode;
@@ -31,7 +31,10 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
 
   /** A validated expression, nearly as the user wrote it. */
   static String asTyped(SqlNode expression) {
-    return SLOT.matcher(expression.toString()).replaceAll("...").replace("`", "").replaceAll("\\s+", " ");
+    return SLOT.matcher(expression.toString())
+        .replaceAll("...")
+        .replace("`", "")
+        .replaceAll("\\s+", " ");
   }
 
   SeqshardException of(Mistake mistake) {

@@ -52,7 +52,9 @@ public final class Functions {
   public static final SqlAggFunction MEDIAN = statistic("median", "Write median(number).");
 
   public static final SqlAggFunction PERCENTILE_CONT =
-      statistic("percentile_cont", "Write percentile_cont(0.9) WITHIN GROUP (ORDER BY number), with a fraction from 0 to 1.");
+      statistic(
+          "percentile_cont",
+          "Write percentile_cont(0.9) WITHIN GROUP (ORDER BY number), with a fraction from 0 to 1.");
   public static final SqlAggFunction CORR = statistic("corr", "Write corr(number, number).");
   public static final SqlAggFunction COVERED_BASES =
       SqlBasicAggFunction.create(
@@ -102,7 +104,10 @@ public final class Functions {
           NEAREST,
           NEAREST_NAME,
           OVERLAP_LENGTH,
- REVCOMP, MEDIAN, PERCENTILE_CONT, CORR,
+          REVCOMP,
+          MEDIAN,
+          PERCENTILE_CONT,
+          CORR,
           COVERED_BASES);
   static final List<SqlOperator> INTERNAL = List.of(IN_SET, PAM3, PAM5, TEXT_SLOT, INTEGER_SLOT);
 
@@ -127,7 +132,10 @@ public final class Functions {
 
   private static SqlAggFunction statistic(String name, String usage) {
     return SqlBasicAggFunction.create(
-        name, SqlKind.OTHER_FUNCTION, ReturnTypes.DOUBLE_FORCE_NULLABLE, new Signature("[IR][IR]", usage));
+        name,
+        SqlKind.OTHER_FUNCTION,
+        ReturnTypes.DOUBLE_FORCE_NULLABLE,
+        new Signature("[IR][IR]", usage));
   }
 
   private static SqlFunction strict(String name, ColumnType result, String operands, String usage) {

@@ -170,7 +170,8 @@ final class Validator extends SqlValidatorImpl {
     if (function.isA(SPREADS) || Functions.PUBLIC.contains(function.getOperator())) {
       throw new Mistake(
           function,
-          Operators.name(function.getOperator()) + " does not work with OVER. Use GROUP BY, and join the groups back.");
+          Operators.name(function.getOperator())
+              + " does not work with OVER. Use GROUP BY, and join the groups back.");
     }
     // Calcite takes a default to rule out NULL, though the other row's own value may be NULL.
     if (function.isA(Set.of(SqlKind.LEAD, SqlKind.LAG))

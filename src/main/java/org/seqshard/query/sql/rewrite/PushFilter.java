@@ -1,12 +1,12 @@
 package org.seqshard.query.sql.rewrite;
 
-import org.apache.calcite.rel.logical.LogicalValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.logical.LogicalValues;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.seqshard.query.sql.language.Functions;

@@ -1,13 +1,14 @@
 package org.seqshard.query.sql.run;
 
-import org.seqshard.common.SeqshardException;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Doubles;
-import java.util.Locale;
-import org.seqshard.common.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+
 /**
  * The casts that can fail, for generated code. {@code source} is the operand as the query has it,
  * for the error; it is empty for {@code try_cast}, which gives null instead.
@@ -31,7 +32,11 @@ public final class Casts {
     String text = value.toString().strip();
     // Java would also read "3d" and "1f".
     boolean suffixed = CharMatcher.anyOf("dDfF").matchesAnyOf(text);
-    return orFail(suffixed && !text.endsWith("Infinity") ? null : Doubles.tryParse(text), value, source, "a number");
+    return orFail(
+        suffixed && !text.endsWith("Infinity") ? null : Doubles.tryParse(text),
+        value,
+        source,
+        "a number");
   }
 
   public static @Nullable Boolean toBoolean(Object value, String source) {
@@ -48,7 +53,8 @@ public final class Casts {
     return switch (value) {
       case String text -> {
         String number = text.strip();
-        yield Longs.tryParse(number.startsWith("+") && !number.startsWith("+-") ? number.substring(1) : number);
+        yield Longs.tryParse(
+            number.startsWith("+") && !number.startsWith("+-") ? number.substring(1) : number);
       }
       case Long whole -> whole;
       default -> {
@@ -58,7 +64,8 @@ public final class Casts {
     };
   }
 
-  private static <T> @Nullable T orFail(@Nullable T cast, Object value, String source, String type) {
+  private static <T> @Nullable T orFail(
+      @Nullable T cast, Object value, String source, String type) {
     if (cast == null && !source.isEmpty()) {
       throw new SeqshardException(
           ErrorCode.BAD_QUERY,

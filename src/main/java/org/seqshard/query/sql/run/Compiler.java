@@ -183,19 +183,24 @@ public final class Compiler {
             calls.stream().mapToInt(Compiler::groupBytes).sum(),
             Percentile.BYTES_A_ROW
                 * groups.getGroupSets().size()
-                * (int) calls.stream().filter(call -> LowerAggregates.runs(call, Percentile.class)).count());
+                * (int)
+                    calls.stream()
+                        .filter(call -> LowerAggregates.runs(call, Percentile.class))
+                        .count());
     return StepRel.after(input, guard);
   }
 
   private static int groupBytes(AggregateCall call) {
     boolean ours = call.getAggregation() instanceof SqlUserDefinedAggFunction;
-    return ours && !LowerAggregates.runs(call, CheckedSum.class) ? STATISTIC_BYTES : ACCUMULATOR_BYTES;
+    return ours && !LowerAggregates.runs(call, CheckedSum.class)
+        ? STATISTIC_BYTES
+        : ACCUMULATOR_BYTES;
   }
 
   private static boolean growsWithRows(AggregateCall call) {
     return call.getAggregation().getKind() == SqlKind.LISTAGG
         || LowerAggregates.runs(call, CoveredBases.class)
- || LowerAggregates.runs(call, DistinctTexts.class)
+        || LowerAggregates.runs(call, DistinctTexts.class)
         || !call.getCollation().getKeys().isEmpty();
   }
 

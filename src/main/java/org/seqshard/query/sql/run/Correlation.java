@@ -1,8 +1,9 @@
 package org.seqshard.query.sql.run;
 
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import org.jspecify.annotations.Nullable;
+
 /** {@code corr}: Pearson's, from exact sums, so the order of the rows changes no digit. */
 public final class Correlation {
   private final Spread x = Spread.init();
@@ -31,6 +32,10 @@ public final class Correlation {
     BigDecimal scale = group.x.scatter().multiply(group.y.scatter()).sqrt(MathContext.DECIMAL128);
     return scale.signum() == 0
         ? null
-        : group.x.scatter(group.y, group.products).divide(scale, MathContext.DECIMAL128).doubleValue();
+        : group
+            .x
+            .scatter(group.y, group.products)
+            .divide(scale, MathContext.DECIMAL128)
+            .doubleValue();
   }
 }

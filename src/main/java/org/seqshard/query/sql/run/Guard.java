@@ -22,7 +22,8 @@ import org.seqshard.common.MemoryBudget;
  * @param groupBytes what it keeps with each such value
  * @param rowBytes what else it keeps of every row
  */
-record Guard(String holder, int columns, long heldRows, List<int[]> groupings, int groupBytes, int rowBytes)
+record Guard(
+    String holder, int columns, long heldRows, List<int[]> groupings, int groupBytes, int rowBytes)
     implements Step {
   /** A map's entry, the key and the list that it points to. */
   private static final int ENTRY_BYTES = 160;

@@ -51,7 +51,8 @@ final class LowerAggregates implements Rewrite {
     if (call.getAggregation().equals(Functions.COVERED_BASES)) {
       return callTo(CoveredBases.class, call, false);
     }
-    if (call.getAggregation().equals(Functions.MEDIAN) || call.getAggregation().equals(Functions.PERCENTILE_CONT)) {
+    if (call.getAggregation().equals(Functions.MEDIAN)
+        || call.getAggregation().equals(Functions.PERCENTILE_CONT)) {
       return callTo(Percentile.class, call, call.isDistinct());
     }
     if (call.getAggregation().equals(Functions.CORR)) {

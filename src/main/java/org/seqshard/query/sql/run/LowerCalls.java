@@ -38,9 +38,25 @@ final class LowerCalls implements Rewrite {
           SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
           SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY);
   private static final Map<SqlOperator, String> METHODS =
-      Map.of(Functions.OVERLAP_LENGTH, "overlapLength", Functions.CONTIG, "contig", Functions.AT_MOST_ONE, "atMostOne", Functions.HELD_TRACK, "heldTrack", Functions.REVCOMP, "revcomp");
+      Map.of(
+          Functions.OVERLAP_LENGTH,
+          "overlapLength",
+          Functions.CONTIG,
+          "contig",
+          Functions.AT_MOST_ONE,
+          "atMostOne",
+          Functions.HELD_TRACK,
+          "heldTrack",
+          Functions.REVCOMP,
+          "revcomp");
   private static final Map<SqlTypeName, String> CASTS =
-      Map.of(SqlTypeName.BIGINT, "toBigint", SqlTypeName.INTEGER, "toInteger", SqlTypeName.BOOLEAN, "toBoolean");
+      Map.of(
+          SqlTypeName.BIGINT,
+          "toBigint",
+          SqlTypeName.INTEGER,
+          "toInteger",
+          SqlTypeName.BOOLEAN,
+          "toBoolean");
   private static final Set<SqlOperator> BUILDING_TEXT =
       Set.of(
           SqlStdOperatorTable.CONCAT,
@@ -117,7 +133,8 @@ final class LowerCalls implements Rewrite {
         return RowFunction.call(rex, type, method, operands);
       }
       if (operator.equals(Functions.CHECKED_CAST)) {
-        return RowFunction.call(rex, type, CASTS.getOrDefault(type.getSqlTypeName(), "toDouble"), operands);
+        return RowFunction.call(
+            rex, type, CASTS.getOrDefault(type.getSqlTypeName(), "toDouble"), operands);
       }
       if (operator instanceof SqlLikeOperator like) {
         RexNode escape = operands.size() > 2 ? operands.get(2) : rex.makeLiteral("");

@@ -1,8 +1,8 @@
 package org.seqshard.query.sql.run;
 
+import com.carrotsearch.hppc.DoubleArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import com.carrotsearch.hppc.DoubleArrayList;
 
 /** {@code percentile_cont} and {@code median}: between the two values nearest to the fraction. */
 public final class Percentile {

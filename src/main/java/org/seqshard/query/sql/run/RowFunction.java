@@ -23,12 +23,15 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.validate.SqlUserDefinedFunction;
 
-/** Generates a call to a method of {@link RowFunctions} or {@link Casts}, or null if any operand is null. */
+/**
+ * Generates a call to a method of {@link RowFunctions} or {@link Casts}, or null if any operand is
+ * null.
+ */
 record RowFunction(Method method) implements ImplementableFunction {
   static RexNode call(RexBuilder rex, RelDataType type, String name, List<RexNode> operands) {
     Method method =
         Stream.of(RowFunctions.class, Casts.class)
-.flatMap(functions -> Stream.of(functions.getMethods()))
+            .flatMap(functions -> Stream.of(functions.getMethods()))
             .filter(m -> m.getName().equals(name))
             .collect(MoreCollectors.onlyElement());
     var operator =

@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.run;
 
-import org.seqshard.query.sql.scan.MotifLetters;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.DataContext;
@@ -13,6 +12,7 @@ import org.seqshard.common.Strand;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.common.engine.LocusEngine;
 import org.seqshard.query.sql.scan.FitSpec;
+import org.seqshard.query.sql.scan.MotifLetters;
 import org.seqshard.wire.Fit;
 
 /**

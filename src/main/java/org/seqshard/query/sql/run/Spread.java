@@ -46,8 +46,7 @@ public class Spread {
     }
     BigDecimal n = BigDecimal.valueOf(count);
     BigDecimal variance =
-        scatter()
-            .divide(n.multiply(BigDecimal.valueOf(degreesOfFreedom)), MathContext.DECIMAL128);
+        scatter().divide(n.multiply(BigDecimal.valueOf(degreesOfFreedom)), MathContext.DECIMAL128);
     return finite ? variance.doubleValue() : Double.NaN;
   }
 
