@@ -1,5 +1,7 @@
 package org.seqshard.faults.nemesis;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 
 /** The kinds of fault. After each, the nodes that it stopped are started again. */
@@ -30,6 +32,7 @@ public enum Fault {
   KILL_ALL_RECOVER_WITHOUT_ONE(Reach.ALL),
   ROLL_BACK_BESIDE_STALE(Reach.ALL),
   STORM(Reach.ALL),
+  ONE_AFTER_ANOTHER(Reach.ALL),
   // The rest need isolated nodes.
   CUT_OFF(Reach.ONE),
   ONE_WAY_PACKETS(Reach.ONE),
@@ -39,6 +42,7 @@ public enum Fault {
   STALLING_DISK(Reach.ONE),
   POWER_LOSS(Reach.ONE),
   CUT_ONE_LINK(Reach.TWO),
+  LASTING_CUT_LINK(Reach.TWO),
   CUT_OFF_TWO(Reach.TWO),
   CUT_TWO_FROM_VOTERS(Reach.TWO),
   CUT_IN_TWO(Reach.ALL),
@@ -127,6 +131,12 @@ public enum Fault {
       case KILL_THEN_WIPE_ANOTHER -> Plots.killThenWipeAnother(scene);
       case ROLL_BACK_BESIDE_STALE -> Plots.rollBackBesideStale(scene);
       case STORM -> Plots.storm(scene);
+      case ONE_AFTER_ANOTHER -> Plots.oneAfterAnother(scene);
+      case LASTING_CUT_LINK -> {
+        Network.separate(List.of(victim), scene.victims().subList(1, 2));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMinutes(1));
+        Network.heal();
+      }
       case FULL_DISK -> {
         for (int round = 0; round < 8; round++) {
           victim.disk().fill();

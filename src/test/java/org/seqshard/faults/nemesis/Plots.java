@@ -21,6 +21,7 @@ import org.seqshard.tools.client.Call;
 
 /** Faults of several steps. */
 final class Plots {
+  private static final int BLOWS_IN_TURN = 6;
   private static final int BLOWS_IN_A_STORM = 20;
   private static final Duration STALL = Duration.ofSeconds(22);
   private static final int HUNG_DISK_EXIT_CODE = 1;
@@ -223,6 +224,27 @@ final class Plots {
     all.forEach(machine -> machine.signal("CONT"));
     if (cluster.isolated()) {
       Network.heal();
+    }
+  }
+
+  /** Some node is paused or cut off two thirds of the time, and none is given time to catch up. */
+  static void oneAfterAnother(Scene scene) {
+    Cluster cluster = scene.cluster();
+    for (int blow = 0; blow < BLOWS_IN_TURN; blow++) {
+      Machine one = scene.victims().get(blow % scene.victims().size());
+      boolean cut = cluster.isolated() && scene.random().nextBoolean();
+      if (cut) {
+        Network.separate(List.of(one), cluster.without(List.of(one)));
+      } else {
+        one.signal("STOP");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+      if (cut) {
+        Network.heal();
+      } else {
+        one.signal("CONT");
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(5));
     }
   }
 }

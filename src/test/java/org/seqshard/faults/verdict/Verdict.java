@@ -25,6 +25,7 @@ public record Verdict(History history, List<Finding> findings) {
     findings.addAll(new VersionRules(history, timeline, sightings).findings());
     findings.addAll(
         new FailureRules(history, history.all(Event.Fault.class), timeline, sightings).findings());
+    findings.addAll(new ProgressRules(history).findings());
     return new Verdict(history, findings);
   }
 

@@ -109,6 +109,18 @@ class VerdictTest {
   }
 
   @Test
+  void loadMustGoOnWhileNodesFailOneAfterAnother() throws IOException {
+    long minute = 60_000_000;
+    Event[] slowLoad = {
+      failed(20, BATCH, ErrorCode.OUTCOME_UNKNOWN), acknowledged(minute, BATCH, 2)
+    };
+    Event inTurn = new Event.Fault(15, minute, "ONE_AFTER_ANOTHER", List.of(0, 1, 2), "");
+
+    assertEquals(List.of(Promise.LOADS_MAKE_PROGRESS), broken(inTurn, slowLoad[0], slowLoad[1]));
+    assertEquals(List.of(), broken(fault(1, 2), slowLoad[0], slowLoad[1]));
+  }
+
+  @Test
   void missingRangesMustBeNamed() throws IOException {
     assertEquals(List.of(), broken(fault(1, 2), unanswered(20, ErrorCode.RANGES_UNAVAILABLE, 3)));
     assertEquals(
