@@ -8,6 +8,13 @@ import java.time.Duration;
  * bytes share the queries' link, network thread and kernel. Thread-safe.
  */
 public final class Foreground {
+  /** For builds: one for each core, as far as the heap has 160 MiB for each. */
+  public static final int BULK_THREADS =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / (160 << 20),
+          1,
+          Runtime.getRuntime().availableProcessors());
+
   private static final long REMEMBERED_NANOS = Duration.ofSeconds(1).toNanos();
   private static final double BYTES_A_CORE_SECOND = 8e6;
 

@@ -9,23 +9,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /** Applies a blocking function to many items at once. */
 public final class InParallel {
   private InParallel() {}
 
-  /**
-   * Maps on a virtual thread for each item, for work that mostly waits. A failure is thrown once
-   * the items before it are done, and interrupts those after it.
-   */
+  /** Like {@link #map}, on a virtual thread for each item, for work that mostly waits. */
   public static <T, R> List<R> sideBySide(List<T> items, Function<T, R> work) {
-    return items.stream().gather(Gatherers.mapConcurrent(Math.max(1, items.size()), work)).toList();
+    return map(items, Executors.newVirtualThreadPerTaskExecutor(), work);
   }
 
   /** The results in the items' order. The first failure interrupts the rest and is thrown. */
   public static <T, R> List<R> map(List<T> items, int threads, Function<T, R> function) {
-    try (ExecutorService pool = Executors.newFixedThreadPool(Math.max(1, threads))) {
+    return map(items, Executors.newFixedThreadPool(Math.max(1, threads)), function);
+  }
+
+  private static <T, R> List<R> map(List<T> items, ExecutorService pool, Function<T, R> function) {
+    try (pool) {
       try {
         var finished = new ExecutorCompletionService<R>(pool);
         List<Future<R>> results = new ArrayList<>();

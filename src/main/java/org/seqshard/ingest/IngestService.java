@@ -1,29 +1,30 @@
 package org.seqshard.ingest;
 
 import io.grpc.stub.StreamObserver;
+import java.util.function.Function;
 import org.seqshard.cluster.net.Calls;
-import org.seqshard.ingest.build.BinBuilder;
-import org.seqshard.ingest.build.OrderSender;
-import org.seqshard.ingest.build.SuffixBuilder;
+import org.seqshard.ingest.build.BuildRunner;
+import org.seqshard.ingest.build.BuildWorker;
 import org.seqshard.ingest.purge.Sweeper;
 import org.seqshard.ingest.transfer.PartSender;
 import org.seqshard.ingest.transfer.PartSource;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.upload.SharedGuide;
-import org.seqshard.wire.BinTask;
+import org.seqshard.wire.BuildReport;
+import org.seqshard.wire.BuildReportRequest;
+import org.seqshard.wire.ChangeReply;
+import org.seqshard.wire.ChangeRequest;
 import org.seqshard.wire.HomesReply;
 import org.seqshard.wire.HomesRequest;
 import org.seqshard.wire.IngestGrpc;
-import org.seqshard.wire.Orders;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
-import org.seqshard.wire.SpreadRequest;
-import org.seqshard.wire.SuffixSampleTask;
-import org.seqshard.wire.SuffixTask;
+import org.seqshard.wire.RecallReply;
+import org.seqshard.wire.RecallRequest;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 import org.seqshard.wire.TaskResult;
-import org.seqshard.wire.TaskResults;
 import org.seqshard.wire.UploadList;
 
 /** Answers the calls of coordinators and builders. */
@@ -31,26 +32,26 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final SharedGuide guide;
   private final Uploads uploads;
   private final PartSource parts;
-  private final BinBuilder bins;
-  private final SuffixBuilder suffixes;
+  private final BuildWorker worker;
+  private final BuildRunner builds;
   private final Sweeper sweeper;
-  private final OrderSender couriers;
+  private final Function<ChangeRequest, ChangeReply> committer;
 
   IngestService(
       SharedGuide guide,
       Uploads uploads,
       PartSource parts,
-      BinBuilder bins,
-      SuffixBuilder suffixes,
+      BuildWorker worker,
+      BuildRunner builds,
       Sweeper sweeper,
-      OrderSender couriers) {
+      Function<ChangeRequest, ChangeReply> committer) {
     this.guide = guide;
     this.uploads = uploads;
     this.parts = parts;
-    this.bins = bins;
-    this.suffixes = suffixes;
+    this.worker = worker;
+    this.builds = builds;
     this.sweeper = sweeper;
-    this.couriers = couriers;
+    this.committer = committer;
   }
 
   @Override
@@ -86,39 +87,23 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   }
 
   @Override
-  public void forward(Orders orders, StreamObserver<TaskResults> reply) {
-    Calls.answer(
-        reply,
-        () ->
-            TaskResults.newBuilder()
-                .addAllResults(couriers.deliver(orders.getOrdersList()))
-                .build());
+  public void obey(Order order, StreamObserver<TaskResult> reply) {
+    Calls.answer(reply, () -> worker.obey(order));
   }
 
   @Override
-  public void spread(SpreadRequest request, StreamObserver<TaskResult> reply) {
-    Calls.answer(
-        reply, () -> TaskResult.newBuilder().setSpread(couriers.copy().spread(request)).build());
+  public void recall(RecallRequest request, StreamObserver<RecallReply> reply) {
+    Calls.answer(reply, () -> worker.recall(request));
   }
 
   @Override
-  public void relayUploads(BinTask task, StreamObserver<TaskResult> reply) {
-    Calls.answer(reply, () -> bins.relay(task));
+  public void commitChange(ChangeRequest request, StreamObserver<ChangeReply> reply) {
+    Calls.answer(reply, () -> committer.apply(request));
   }
 
   @Override
-  public void buildBins(BinTask task, StreamObserver<TaskResult> reply) {
-    Calls.answer(reply, () -> bins.run(task));
-  }
-
-  @Override
-  public void sampleSuffixes(SuffixSampleTask task, StreamObserver<TaskResult> reply) {
-    Calls.answer(reply, () -> suffixes.sample(task));
-  }
-
-  @Override
-  public void mergeSuffixes(SuffixTask task, StreamObserver<TaskResult> reply) {
-    Calls.answer(reply, () -> suffixes.run(task));
+  public void reportBuild(BuildReportRequest request, StreamObserver<BuildReport> reply) {
+    Calls.answerNow(reply, () -> builds.ownReport().orElse(BuildReport.getDefaultInstance()));
   }
 
   @Override

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.Foreground;
+import org.seqshard.common.Json;
+import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.GenomeReceipt;
@@ -26,10 +29,12 @@ import org.seqshard.index.bins.GenomeStager.Form;
 import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BinBuilder;
-import org.seqshard.ingest.build.Build;
+import org.seqshard.ingest.build.BuildProgress;
+import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
-import org.seqshard.ingest.build.OrderSender;
+import org.seqshard.ingest.build.BuildWorker;
 import org.seqshard.ingest.build.SuffixBuilder;
+import org.seqshard.ingest.commit.Batches;
 import org.seqshard.ingest.commit.Coordinator;
 import org.seqshard.ingest.export.Exports;
 import org.seqshard.ingest.purge.Migration;
@@ -47,6 +52,8 @@ import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.ingest.upload.SharedGuide;
 import org.seqshard.ingest.upload.Staging;
 import org.seqshard.ingest.upload.UploadHolders;
+import org.seqshard.wire.ChangeReply;
+import org.seqshard.wire.ChangeRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,45 +61,41 @@ import org.slf4j.LoggerFactory;
 public final class Loads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Loads.class);
 
-  /** Each holds up to 64 MiB of suffixes, and one family. */
-  private static final int BUILD_THREADS = Math.min(Runtime.getRuntime().availableProcessors(), 4);
-
-  /** Up to here a node's connections cost less than sending every byte twice. */
-  private static final int MOST_DIRECT_PEERS = 128;
-
   private static final int CHORE_MILLIS = 250;
 
-  private final Workers workers = new Workers("build", BUILD_THREADS);
-  private final Workers readers = new Workers("export", BUILD_THREADS);
+  private final Workers workers = new Workers("build", Foreground.BULK_THREADS);
+  private final Workers readers = new Workers("export", Foreground.BULK_THREADS);
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(4, Thread.ofVirtual().factory());
   private final Exports exports;
   private final Staging staging;
-  private final Build.Tools tools;
+  private final Catalog catalog;
+  private final BuildRunner builds;
+  private final Batches batches;
+  private final Purge purge;
+  private final Migration migration;
   private final BuildTurns turns;
   private final UploadHolders holders;
   private final IngestService service;
 
   /** Empties the scratch folder, which is for this object alone. */
   public Loads(Catalog catalog, Peers peers, FileStore store, Path scratch, FileCopy copy) {
-    this(catalog, peers, store, scratch, copy, MOST_DIRECT_PEERS);
-  }
-
-  Loads(
-      Catalog catalog, Peers peers, FileStore store, Path scratch, FileCopy copy, int mostDirect) {
+    this.catalog = catalog;
     Workspace.delete(scratch);
     String self = catalog.self().getNode();
     var calls = new NodeCalls(catalog, peers);
     var uploads = new Uploads(self, InstantSource.system());
     var sites = new BuildSpaces(catalog, scratch);
-    var source = new PartSource(store, uploads, sites, workers, readers);
+    var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
     var guide = new SharedGuide(catalog, calls, new LandmarkTable());
     this.staging = new Staging(catalog, guide, uploads, parts, scratch);
-    var couriers = new OrderSender(calls, copy);
-    this.tools = new Build.Tools(catalog, calls, couriers, mostDirect);
+    this.builds = new BuildRunner(catalog, calls);
     this.turns = new BuildTurns(catalog, calls);
+    this.batches = new Batches(catalog, calls, turns, builds);
+    this.purge = new Purge(catalog, calls, builds, turns);
+    this.migration = new Migration(catalog, builds, turns);
     this.holders = new UploadHolders(catalog, calls);
     Runnable forgetStaged =
         () -> {
@@ -105,13 +108,18 @@ public final class Loads implements AutoCloseable {
             guide,
             uploads,
             source,
-            new BinBuilder(catalog, store, copy, sites, parts, workers),
-            new SuffixBuilder(self, store, copy, sites, parts, workers),
+            new BuildWorker(
+                self,
+                copy,
+                sites,
+                new BinBuilder(catalog, store, parts, workers),
+                new SuffixBuilder(self, store, parts, workers)),
+            builds,
             sweeper,
-            couriers);
+            this::commitFor);
     repeat(calls::cancelCallsToGoneNodes);
     repeat(turns::endAbandoned);
-    repeat(new Migration(tools, turns)::runIfDue);
+    repeat(migration::runIfDue);
     repeat(sites::clearEnded);
     repeat(uploads::expire);
     repeat(sweeper::followPurges);
@@ -160,9 +168,32 @@ public final class Loads implements AutoCloseable {
    */
   public Outcome commit(Change change, Optional<Long> since) {
     ChangeRules.check(change);
-    Outcome outcome = new Coordinator(change, since, tools, turns, holders).run();
+    Outcome outcome = new Coordinator(change, since, catalog, batches, holders).run();
     discard(change.uploads());
     return outcome;
+  }
+
+  /** A change that another node has taken from its client, and has checked. */
+  private ChangeReply commitFor(ChangeRequest request) {
+    var _ = catalog.awaitIndex(request.getIndex());
+    Change change = Json.readRequest(request.getJson().toByteArray(), Change.class);
+    var since = Optional.of(request.getSince()).filter(_ -> request.hasSince());
+    Outcome outcome = new Coordinator(change, since, catalog, batches, holders).run();
+    return ChangeReply.newBuilder()
+        .setVersion(outcome.version())
+        .setChanged(outcome.changed())
+        .build();
+  }
+
+  /** How far the cluster's build has come, if there is one. */
+  public Optional<BuildStatus> buildStatus() {
+    return builds.report().map(BuildProgress::status);
+  }
+
+  /** What this node directs, in a line. */
+  public List<String> tasks() {
+    return builds.ownReport().map(report -> BuildProgress.status(report).describe()).stream()
+        .toList();
   }
 
   public void discard(List<String> uploads) {
@@ -177,16 +208,16 @@ public final class Loads implements AutoCloseable {
    *     or of how many versions are kept
    */
   public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
-    return new Purge(tools, turns).run(endPins, waitSeconds, sinceIndex.orElse(Long.MAX_VALUE));
+    return purge.run(endPins, waitSeconds, sinceIndex.orElse(Long.MAX_VALUE));
   }
 
   /** Waits until any files of an earlier release have been rewritten. */
   public void awaitMigration() {
-    new Migration(tools, turns).await();
+    migration.await();
   }
 
   public PurgeReport verifyPurge(int waitSeconds) {
-    return new Purge(tools, turns).verify(waitSeconds);
+    return purge.verify(waitSeconds);
   }
 
   /** Writes a sample's FASTA file. Asks for the stream only once the sample has been found. */

@@ -108,7 +108,12 @@ public final class Node implements Closeable {
     var engines = new Engines(gateway, emptied(folder.resolve("spill")));
     warmUp = new WarmUp(catalog, engines, sql);
     var admission = new Admission();
-    var activities = new Activities(catalog, peers, admission, upkeep::tasks);
+    var activities =
+        new Activities(
+            catalog,
+            peers,
+            admission,
+            () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList());
 
     List<BindableService> services = new ArrayList<>(catalog.services());
     services.addAll(

@@ -46,6 +46,8 @@ final class CleanUp {
   private Map<String, Spare> spares = Map.of();
   private Instant notedAt;
   private long notedIndex;
+  private BuildRecord orphan = BuildRecord.getDefaultInstance();
+  private Instant orphanedAt = Instant.MIN;
 
   /** The index is that of the last claim, or of the state in which the file was found spare. */
   private record Spare(long index, long writtenMillis, long sealedIndex) {}
@@ -91,7 +93,8 @@ final class CleanUp {
   private void sweep(CatalogState state, Map<String, Long> written) {
     long oldestLiveClaim =
         Math.min(
-            state.head().getFence(), state.build().map(BuildRecord::getId).orElse(Long.MAX_VALUE));
+            state.head().getFence(),
+            state.build().map(BuildRecord::getWork).orElse(Long.MAX_VALUE));
     long oldestPin = catalog.oldestIndexInUse();
     Map<String, Spare> kept = new HashMap<>();
     written.forEach(
@@ -137,7 +140,14 @@ final class CleanUp {
 
   /** A lost node's build would otherwise hold up clean-up until the next load. */
   private void endIfAbandoned(BuildRecord build) {
-    Duration down = catalog.downFor(build.getBuilder().getNode());
+    if (build.hasBuilder() || !build.equals(orphan)) {
+      orphan = build;
+      orphanedAt = clock.instant();
+    }
+    Duration down =
+        build.hasBuilder()
+            ? catalog.downFor(build.getBuilder().getNode())
+            : Duration.between(orphanedAt, clock.instant());
     if (catalog.isLeader() && down.compareTo(Placement.LOST_AFTER) >= 0) {
       var end = EndBuild.newBuilder().setBuild(build.getId());
       var _ = catalog.submit(Command.newBuilder().setEndBuild(end));

@@ -1,6 +1,5 @@
 package org.seqshard.ingest;
 
-import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,9 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,7 +40,6 @@ import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
-import org.seqshard.ingest.build.Grid;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
@@ -58,7 +54,7 @@ class ChangesTest {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    cluster = new LoadCluster(folder, 3, 64);
+    cluster = new LoadCluster(folder, 3);
   }
 
   @AfterEach
@@ -372,53 +368,6 @@ class ChangesTest {
 
     assertEquals(List.of(1L, 2L, 3L, 4L, 5L, 6L), versions.stream().sorted().toList());
     cluster.assertHoldsExactly(COHORT.samples(0, 6));
-  }
-
-  @Test
-  void amongManyNodesEachCallsOnlyItsRowAndColumn(@TempDir Path folder) {
-    try (var wide = new LoadCluster(folder, 8, 2)) {
-      var grid = new Grid(wide.catalog.state().nodes().keySet(), _ -> true);
-      Set<LoadCluster.Call> calls = ConcurrentHashMap.newKeySet();
-      wide.beforeCall = calls::add;
-
-      wide.load(COHORT.samples(0, 4));
-      wide.load(COHORT.samples(4, 6));
-
-      var shuffled = Set.of("ReadParts", "RelayUploads", "BuildBins", "MergeSuffixes", "Forward");
-      calls.removeIf(call -> !shuffled.contains(call.method()));
-      wide.beforeCall = _ -> {};
-      assertEquals(shuffled, calls.stream().map(LoadCluster.Call::method).collect(toSet()));
-      for (LoadCluster.Call call : calls) {
-        // The last row is short, so a neighbour stands in for its missing node.
-        assertTrue(
-            grid.row(call.caller().name) == grid.row(call.node())
-                || grid.crossing(call.node(), call.caller().name).equals(call.node()),
-            call::toString);
-      }
-      wide.assertHoldsExactly(COHORT.samples(0, 6));
-    }
-  }
-
-  @Test
-  void loadGoesRoundARelayThatDies(@TempDir Path folder) {
-    try (var wide = new LoadCluster(folder, 6, 2)) {
-      Change batch = wide.upload(COHORT.samples(0, 2));
-      LoadCluster.Node relay = wide.nodes.get(2);
-      var struck = new AtomicBoolean();
-      wide.beforeCall =
-          call -> {
-            if (call.caller().equals(relay) && !struck.getAndSet(true)) {
-              Thread.startVirtualThread(relay::kill);
-              throw Status.UNAVAILABLE.asRuntimeException();
-            }
-          };
-
-      wide.commit(batch);
-
-      assertTrue(struck.get());
-      wide.assertTwoLiveCopies();
-      wide.assertHoldsExactly(COHORT.samples(0, 2));
-    }
   }
 
   @Test

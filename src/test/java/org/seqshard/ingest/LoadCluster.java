@@ -14,6 +14,7 @@ import io.grpc.Channel;
 import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -64,8 +65,10 @@ import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.tools.reference.Reference;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
+import org.seqshard.wire.IngestGrpc;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
@@ -91,18 +94,17 @@ public final class LoadCluster implements AutoCloseable {
 
   public record Call(Node caller, String node, String method) {}
 
-  public LoadCluster(Path folder, int size, int mostDirect) {
-    this(folder, size, mostDirect, SETTINGS);
+  public LoadCluster(Path folder, int size) {
+    this(folder, size, SETTINGS);
   }
 
-  public LoadCluster(Path folder, int size, int mostDirect, Settings settings) {
+  public LoadCluster(Path folder, int size, Settings settings) {
     int port = Ports.freeBlock(size);
     List<String> names = IntStream.range(0, size).mapToObj(i -> "127.0.0.1:" + (port + i)).toList();
     catalog = new MemoryCatalog(settings, names);
     nodes =
         IntStream.range(0, size)
-            .mapToObj(
-                i -> new Node(names.get(i), port + i, folder.resolve("node-" + i), mostDirect))
+            .mapToObj(i -> new Node(names.get(i), port + i, folder.resolve("node-" + i)))
             .collect(Collectors.toCollection(CopyOnWriteArrayList::new));
   }
 
@@ -124,14 +126,14 @@ public final class LoadCluster implements AutoCloseable {
     private final Gateway gateway;
     private final RpcServer server;
 
-    Node(String name, int port, Path folder, int mostDirect) {
+    Node(String name, int port, Path folder) {
       this.name = name;
       this.scratch = folder.resolve("scratch");
       this.store = FileStore.scratch(folder.resolve("files"));
       var view = catalog.at(name);
-      this.nextRun = () -> new Node(name, port, folder, mostDirect);
+      this.nextRun = () -> new Node(name, port, folder);
       this.copy = new FileCopy(name, store, peers, view::isUp);
-      this.loads = new Loads(view, peers, store, scratch, copy, mostDirect);
+      this.loads = new Loads(view, peers, store, scratch, copy);
       this.shard = new ShardService(store, Rumours.NONE);
       this.gateway = new Gateway(view, peers, shard);
       // A closed server keeps its port until Netty next selects.
@@ -149,8 +151,18 @@ public final class LoadCluster implements AutoCloseable {
         @Override
         public <Q, R> ClientCall<Q, R> interceptCall(
             MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-          beforeCall.accept(new Call(Node.this, node, String.valueOf(method.getBareMethodName())));
-          return next.newCall(method, options);
+          if (!method.equals(IngestGrpc.getObeyMethod())) {
+            beforeCall.accept(
+                new Call(Node.this, node, String.valueOf(method.getBareMethodName())));
+            return next.newCall(method, options);
+          }
+          return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+            @Override
+            public void sendMessage(Q order) {
+              beforeCall.accept(new Call(Node.this, node, stepOf((Order) order)));
+              super.sendMessage(order);
+            }
+          };
         }
       };
     }
@@ -191,6 +203,17 @@ public final class LoadCluster implements AutoCloseable {
       return read(track.file(), in -> loads.uploadTrack(in, "track", track.options(), target))
           .upload();
     }
+  }
+
+  /** Orders share one method, so they go by what they ask for. */
+  private static String stepOf(Order order) {
+    if (!order.hasMake()) {
+      return order.hasSpread() ? "Spread" : "Fetch";
+    }
+    if (order.getMake().getRange().getKind() == RangeKind.SUFFIX_RANGE) {
+      return "MergeSuffixes";
+    }
+    return order.getMake().getStagedCount() > 0 ? "SampleSuffixes" : "BuildBins";
   }
 
   public List<Node> live() {

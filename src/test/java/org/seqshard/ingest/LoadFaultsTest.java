@@ -40,7 +40,7 @@ class LoadFaultsTest {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    cluster = new LoadCluster(folder, 3, 64);
+    cluster = new LoadCluster(folder, 3);
     coordinator = cluster.nodes.getFirst();
   }
 

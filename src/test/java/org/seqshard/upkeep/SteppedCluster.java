@@ -49,7 +49,7 @@ final class SteppedCluster implements AutoCloseable {
 
   SteppedCluster(Path folder, int nodes, long rangeBytes) {
     var settings = LoadCluster.SETTINGS.toBuilder().setRangeBytes(rangeBytes).build();
-    cluster = new LoadCluster(folder, nodes, nodes, settings);
+    cluster = new LoadCluster(folder, nodes, settings);
     submit = (_, command) -> cluster.catalog.submit(command);
   }
 

@@ -21,7 +21,7 @@ final class Builds {
   static void begin(Draft draft, BeginBuild begin, long millis) {
     BuildRecord running = draft.head.getBuild();
     require(
-        !draft.head.hasBuild() || running.getId() == begin.getTakeOver(),
+        !running.hasBuilder() || running.getId() == begin.getTakeOver(),
         "%s is building a version.",
         running.getBuilder().getNode());
     require(
@@ -29,6 +29,7 @@ final class Builds {
     draft.head.setBuild(
         BuildRecord.newBuilder()
             .setId(draft.head.getIndex())
+            .setWork(running.getWork() == 0 ? draft.head.getIndex() : running.getWork())
             .setBuilder(begin.getBuilder())
             .setStartedMillis(millis));
     // Those ahead have let their turn pass, and join again if they still wait.
@@ -73,15 +74,24 @@ final class Builds {
       draft.layout = Layout.of(List.of());
       draft.head.clearVersions().clearPins().clearUnpurgedSamples().setPurgedVersion(version);
     }
-    List<SampleRecord> records = changeRecords(draft.samples.records(), commit, version);
+    RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
+    RangeChanges.addFiles(draft, commit.getAdditionsList());
+    RangeChanges.create(draft, commit.getNewRangesList());
+    revise(draft, commit.getEndedList(), commit.getStartedList(), millis);
+    for (CommitVersion.Records later : commit.getLaterList()) {
+      revise(draft, later.getEndedList(), later.getStartedList(), millis);
+    }
+  }
+
+  private static void revise(
+      Draft draft, List<Integer> ended, List<SampleRecord> started, long millis) {
+    long version = draft.head.getVersion() + 1;
+    List<SampleRecord> records = changeRecords(draft.samples.records(), ended, started, version);
     int losses = Losses.count(records, record -> record.getUntilVersion() == version);
     if (losses > 0) {
       draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + losses);
       LateChanges.outdatePurges(draft);
     }
-    RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
-    RangeChanges.addFiles(draft, commit.getAdditionsList());
-    RangeChanges.create(draft, commit.getNewRangesList());
     publish(draft, version, records, millis);
   }
 
@@ -112,27 +122,27 @@ final class Builds {
 
   private static void finishBuild(Draft draft, long build) {
     require(
-        draft.head.hasBuild() && draft.head.getBuild().getId() == build,
+        draft.head.getBuild().hasBuilder() && draft.head.getBuild().getId() == build,
         "Build %d is no longer registered.",
         build);
     draft.head.clearBuild();
   }
 
   private static List<SampleRecord> changeRecords(
-      List<SampleRecord> before, CommitVersion commit, long version) {
-    Set<Integer> ending = new HashSet<>(commit.getEndedList());
-    commit.getStartedList().forEach(record -> ending.add(record.getId()));
-    List<SampleRecord> after = new ArrayList<>(before.size() + commit.getStartedCount());
+      List<SampleRecord> before, List<Integer> ended, List<SampleRecord> started, long version) {
+    Set<Integer> ending = new HashSet<>(ended);
+    started.forEach(record -> ending.add(record.getId()));
+    List<SampleRecord> after = new ArrayList<>(before.size() + started.size());
     for (SampleRecord record : before) {
       boolean ends = record.getUntilVersion() == 0 && ending.contains(record.getId());
       after.add(ends ? record.toBuilder().setUntilVersion(version).build() : record);
     }
-    for (SampleRecord record : commit.getStartedList()) {
-      var started = record.toBuilder().setFromVersion(version).clearUntilVersion();
+    for (SampleRecord record : started) {
+      var next = record.toBuilder().setFromVersion(version).clearUntilVersion();
       if (record.getAddedVersion() == 0) {
-        started.setAddedVersion(version);
+        next.setAddedVersion(version);
       }
-      after.add(started.build());
+      after.add(next.build());
     }
     return after;
   }

@@ -56,7 +56,7 @@ final class Membership {
     draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
     draft.head.setLarge(draft.head.getLarge() || nodes.size() > SMALL_CLUSTER);
     setHoldings(draft, holdings);
-    endOrphanedBuild(draft);
+    orphanBuild(draft);
   }
 
   private static NodeRecord joined(NodeRecord node, @Nullable NodeRecord before, long index) {
@@ -102,7 +102,7 @@ final class Membership {
           range.getId());
     }
     forget(draft, name);
-    endOrphanedBuild(draft);
+    orphanBuild(draft);
   }
 
   /** Majorities of two sets always meet only if the sets differ by one member. */
@@ -133,9 +133,9 @@ final class Membership {
     setHoldings(draft, Map.of(name, Map.of()));
   }
 
-  private static void endOrphanedBuild(Draft draft) {
+  private static void orphanBuild(Draft draft) {
     if (draft.head.hasBuild() && !draft.isRunning(draft.head.getBuild().getBuilder())) {
-      draft.head.clearBuild();
+      draft.head.getBuildBuilder().clearBuilder();
     }
   }
 }

@@ -88,7 +88,7 @@ final class RangeChanges {
 
   static void split(Draft draft, SplitRange split) {
     require(
-        !draft.head.hasBuild() || draft.head.getBuild().getId() == split.getBuild(),
+        !draft.head.getBuild().hasBuilder() || draft.head.getBuild().getId() == split.getBuild(),
         "A split waits for the build.");
     Range range = unchanged(draft, split.getRange(), split.getBasis());
     List<NewRange> parts = split.getPartsList();

@@ -58,7 +58,11 @@ record Downloads(Peers peers, Predicate<String> isUp) {
   void trySources(FileRef file, List<String> sources, Consumer<String> reading) {
     List<String> failures = new ArrayList<>();
     for (String source :
-        sources.stream().sorted(Comparator.comparing((String node) -> !isUp.test(node))).toList()) {
+        sources.stream()
+            .sorted(
+                Comparator.comparing(
+                    (String node) -> !isUp.test(node) || peers.health().of(node).hasFailed()))
+            .toList()) {
       try {
         reading.accept(source);
         return;
@@ -76,11 +80,13 @@ record Downloads(Peers peers, Predicate<String> isUp) {
                 file.getName(), failures.stream().limit(SHOWN_FAILURES).collect(joining(" "))));
   }
 
-  /** The catalog notices a paused node long before the connection does. */
+  /** A paused node or a cut link shows in pings long before the connection fails. */
   <T> T awaitWhileUp(String node, CompletableFuture<T> reply) {
     do {
       try {
-        return reply.get(LIVENESS_POLL_MILLIS, MILLISECONDS);
+        T answer = reply.get(LIVENESS_POLL_MILLIS, MILLISECONDS);
+        peers.health().of(node).heard();
+        return answer;
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new SeqshardException(ErrorCode.CANCELLED, "The copy was interrupted.", e);
@@ -89,7 +95,7 @@ record Downloads(Peers peers, Predicate<String> isUp) {
       } catch (TimeoutException _) {
         // Still working, or down.
       }
-    } while (isUp.test(node));
+    } while (isUp.test(node) && !peers.health().of(node).isSilent(peers.clock().nanos()));
     throw new SeqshardException(ErrorCode.UNAVAILABLE, node + " went down during a copy.");
   }
 }

@@ -2,10 +2,12 @@ package org.seqshard.ingest.build;
 
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
@@ -24,7 +26,7 @@ import org.seqshard.wire.EndBuild;
  */
 public final class BuildTurns {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
-  private static final int MOST_WAITING = 64;
+  public static final int MOST_WAITING = 64;
 
   /** For each node ahead in the queue, which may be slow to hear of its turn or have given up. */
   private static final Duration TURN_KEPT_FOR = Duration.ofSeconds(5);
@@ -35,14 +37,45 @@ public final class BuildTurns {
 
   /** A registered build. Closing it ends the build, unless a commit has. */
   public final class Turn implements AutoCloseable {
-    private final long id;
+    private BuildRecord build;
+    private boolean resumed;
 
-    private Turn(long id) {
-      this.id = id;
+    private Turn() {
+      this.build = register();
+      this.resumed = build.getWork() != build.getId();
     }
 
     public long id() {
-      return id;
+      return build.getId();
+    }
+
+    long work() {
+      return build.getWork();
+    }
+
+    /** Whether nodes may have results of an earlier try. */
+    boolean isResumed() {
+      return resumed;
+    }
+
+    boolean isHeld() {
+      return catalog.current().build().equals(Optional.of(build));
+    }
+
+    /** Tries as {@link Tries} does. A turn that was taken over meanwhile is waited for again. */
+    public <T> T keepTrying(Supplier<T> attempt) {
+      return Tries.run(
+          () -> {
+            if (!isHeld()) {
+              build = register();
+              resumed = true;
+            }
+            try {
+              return attempt.get();
+            } finally {
+              resumed = true;
+            }
+          });
     }
 
     @Override
@@ -57,16 +90,20 @@ public final class BuildTurns {
     this.calls = calls;
   }
 
+  public static SeqshardException tooManyWaiting() {
+    return new SeqshardException(ErrorCode.OVERLOADED, "Too many changes are waiting. Try again.");
+  }
+
   /** Waits for as long as other builds run. */
   public Turn take() {
     if (own.getQueueLength() >= MOST_WAITING) {
-      throw new SeqshardException(ErrorCode.OVERLOADED, "Too many changes are waiting. Try again.");
+      throw tooManyWaiting();
     }
     try {
       own.acquire();
       try {
-        return new Turn(register());
-      } catch (RuntimeException | InterruptedException e) {
+        return new Turn();
+      } catch (RuntimeException e) {
         own.release();
         throw e;
       }
@@ -76,7 +113,19 @@ public final class BuildTurns {
     }
   }
 
-  private long register() throws InterruptedException {
+  /** The node whose turn it is or is next, unless that or one that waits is this node. */
+  public Optional<String> otherBuilder(CatalogState state) {
+    List<String> nodes = new ArrayList<>(state.head().getBuildQueueList());
+    state
+        .build()
+        .filter(BuildRecord::hasBuilder)
+        .ifPresent(b -> nodes.addFirst(b.getBuilder().getNode()));
+    return nodes.contains(catalog.self().getNode())
+        ? Optional.empty()
+        : nodes.stream().filter(node -> calls.outOfReachFor(node).isZero()).findFirst();
+  }
+
+  private BuildRecord register() {
     var unused = Stopwatch.createStarted();
     while (true) {
       CatalogState state;
@@ -86,7 +135,9 @@ public final class BuildTurns {
       }
       Optional<BuildRecord> running = state.build();
       boolean free =
-          running.map(b -> isOwn(b) || calls.isGone(b.getBuilder().getNode())).orElse(true);
+          running
+              .map(b -> !b.hasBuilder() || isOwn(b) || calls.isGone(b.getBuilder().getNode()))
+              .orElse(true);
       if (!free) {
         unused.reset().start();
       }
@@ -100,13 +151,15 @@ public final class BuildTurns {
                 .setBuilder(catalog.self())
                 .setTakeOver(running.map(BuildRecord::getId).orElse(0L));
         OptionalLong id = submit(Command.newBuilder().setBeginBuild(begin));
-        if (id.isPresent()) {
-          return id.getAsLong();
+        Optional<BuildRecord> begun =
+            catalog.current().build().filter(b -> id.equals(OptionalLong.of(b.getId())));
+        if (begun.isPresent()) {
+          return begun.get();
         }
       } else if (!queue.contains(self)) {
         var _ = submit(Command.newBuilder().setQueueBuild(self));
       }
-      Thread.sleep(LOOK_EVERY);
+      Tries.pause(LOOK_EVERY);
     }
   }
 

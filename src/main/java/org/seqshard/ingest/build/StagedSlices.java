@@ -1,30 +1,39 @@
 package org.seqshard.ingest.build;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
 import java.util.List;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Slice;
+import org.seqshard.wire.Addition;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.Supply;
 
-/** What a batch's uploads hold for some bin ranges, pulled to their builder or to a relay. */
+/** What a batch's uploads hold for a bin range, pulled to its builder. */
 final class StagedSlices implements AutoCloseable {
-  private final ListMultimap<Integer, Slice> byRange =
-      MultimapBuilder.hashKeys().arrayListValues().build();
+  private final List<Slice> slices = new ArrayList<>();
   private final Parts.Pulled pulled;
 
-  StagedSlices(long build, List<Range> ranges, List<Supply> supplies, Parts parts) {
-    this.pulled = parts.pull(build, ranges, supplies, PartsRequest.Builder::setUploads);
-    for (Supply supply : supplies) {
-      Slice.ofParts(pulled.from(supply.getNode()))
-          .forEach(slice -> byRange.put(slice.head().getRange(), slice));
+  StagedSlices(Range range, List<Addition> additions, Parts parts) {
+    var bounds = Range.newBuilder().setLow(range.getLow()).setHigh(range.getHigh());
+    List<Parts.Want> wants = new ArrayList<>();
+    additions.stream()
+        .collect(groupingBy(addition -> addition.getUpload().getNode()))
+        .forEach(
+            (node, own) -> {
+              var request = PartsRequest.newBuilder();
+              request.getUploadsBuilder().setRange(bounds).addAllAdditions(own);
+              wants.add(new Parts.Want(List.of(node), request.build()));
+            });
+    this.pulled = parts.pull(wants);
+    for (int want = 0; want < wants.size(); want++) {
+      slices.addAll(Slice.ofParts(pulled.of(want)));
     }
   }
 
-  List<Slice> of(Range range) {
-    return byRange.get((int) range.getLow().getKey());
+  List<Slice> all() {
+    return slices;
   }
 
   @Override

@@ -1,112 +1,80 @@
 package org.seqshard.ingest.build;
 
-import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Stopwatch;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import org.seqshard.cluster.replica.FileCopy;
-import org.seqshard.common.InParallel;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.PendingFile;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.ingest.transfer.BuildSpaces;
+import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
-import org.seqshard.wire.FileList;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.SuffixSampleTask;
-import org.seqshard.wire.SuffixTask;
-import org.seqshard.wire.Supply;
+import org.seqshard.wire.SampleTask;
+import org.seqshard.wire.Staged;
 import org.seqshard.wire.TaskResult;
 
-/** This node's steps in the distributed sort of a build's new suffixes. */
-public final class SuffixBuilder {
-  private static final int RANGES_A_PULL = 8;
+/** This node's tasks in the distributed sort of a build's new suffixes. */
+public record SuffixBuilder(String self, FileStore store, Parts parts, Workers workers) {
   private static final int COPY_STEP_BYTES = 1 << 20;
 
-  private final String self;
-  private final FileStore store;
-  private final FileCopy copy;
-  private final BuildSpaces sites;
-  private final Parts parts;
-  private final Workers workers;
-
-  /** A range with its own node's files, and the slices that it pulled from the others. */
-  private record Inputs(Range range, List<StoredFile> own, List<MemorySegment> pulled) {}
-
-  public SuffixBuilder(
-      String self,
-      FileStore store,
-      FileCopy copy,
-      BuildSpaces sites,
-      Parts parts,
-      Workers workers) {
-    this.self = self;
-    this.store = store;
-    this.copy = copy;
-    this.sites = sites;
-    this.parts = parts;
-    this.workers = workers;
-  }
-
-  public TaskResult sample(SuffixSampleTask task) {
+  TaskResult sample(SampleTask task, List<FileRef> staged) {
     var samples = TaskResult.newBuilder();
-    for (StoredFile file : sites.of(task.getBuild()).store().open(task.getFilesList())) {
+    for (StoredFile file : store.open(staged)) {
       samples.addAllSamples(SuffixCuts.sample(file, task.getStep()));
     }
     return samples.build();
   }
 
-  public TaskResult run(SuffixTask task) {
-    FileStore staged = sites.of(task.getBuild()).store();
-    var result = TaskResult.newBuilder();
-    Map<Boolean, List<Supply>> byIsOwn =
-        task.getSuppliesList().stream().collect(partitioningBy(s -> s.getNode().equals(self)));
-    List<Supply> others = byIsOwn.getOrDefault(false, List.of());
-    List<StoredFile> own =
-        byIsOwn.getOrDefault(true, List.of()).stream()
-            .flatMap(supply -> staged.open(supply.getFilesList()).stream())
-            .toList();
-    for (List<Range> ranges : Lists.partition(task.getRangesList(), RANGES_A_PULL)) {
-      try (Parts.Pulled pulled =
-          parts.pull(task.getBuild(), ranges, others, PartsRequest.Builder::setSuffixes)) {
-        List<Inputs> all = new ArrayList<>();
-        for (Range range : ranges) {
-          var slices = others.stream().map(s -> pulled.from(s.getNode()).get(all.size()));
-          all.add(new Inputs(range, own, slices.toList()));
-        }
-        result.addAllMade(
-            InParallel.sideBySide(all, inputs -> workers.run(() -> merge(inputs, task, staged))));
-      }
-    }
-    return result.build();
-  }
-
-  private FileList merge(Inputs inputs, SuffixTask task, FileStore staged) {
-    try (var slices = Workspace.within(staged.folder())) {
-      List<StoredFile> files = new ArrayList<>(inputs.own());
-      inputs.pulled().stream()
-          .filter(slice -> slice.byteSize() > 0)
-          .forEach(slice -> files.add(asFile(slice, slices.store())));
-      Range range = inputs.range();
-      Optional<FileRef> made;
-      if (task.getRelay()) {
-        made = SuffixRuns.slice(files, range.getLow(), range.getHigh(), staged);
-      } else {
-        made = SuffixRuns.merge(files, range.getLow(), range.getHigh(), store);
-        copy.fetch(self, made.stream().toList(), List.of(), task.getBuild());
-      }
-      return FileList.newBuilder().addAllFiles(made.stream().toList()).build();
+  /** Merges the range's share of the staged files into one run. */
+  TaskResult run(List<Staged> staged, Range range, Site site) {
+    var pulling = Stopwatch.createStarted();
+    List<StoredFile> inputs = new ArrayList<>();
+    List<Parts.Want> wants = new ArrayList<>();
+    staged.stream()
+        .collect(
+            groupingBy(
+                Staged::getNodesList, Collectors.mapping(Staged::getFile, Collectors.toList())))
+        .forEach(
+            (nodes, files) -> {
+              if (nodes.contains(self)) {
+                inputs.addAll(store.open(files));
+              } else {
+                var request = PartsRequest.newBuilder();
+                request
+                    .getSuffixesBuilder()
+                    .addAllFiles(files)
+                    .setLow(range.getLow())
+                    .setHigh(range.getHigh());
+                wants.add(new Parts.Want(nodes, request.build()));
+              }
+            });
+    try (Parts.Pulled pulled = parts.pull(wants);
+        var slices = Workspace.within(site.store().folder())) {
+      var result = TaskResult.newBuilder().setPullMillis(pulling.elapsed().toMillis());
+      workers
+          .run(
+              () -> {
+                site.ended().check();
+                IntStream.range(0, wants.size())
+                    .mapToObj(want -> pulled.of(want).getFirst())
+                    .filter(slice -> slice.byteSize() > 0)
+                    .forEach(slice -> inputs.add(asFile(slice, slices.store())));
+                return SuffixRuns.merge(inputs, range.getLow(), range.getHigh(), store);
+              })
+          .ifPresent(result::addFiles);
+      return result.build();
     }
   }
 

@@ -1,12 +1,9 @@
 package org.seqshard.ingest.build;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.Outcome;
-import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.transfer.NodeCalls;
@@ -15,17 +12,11 @@ import org.seqshard.wire.CommitVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The tries at one change, which learn to do without nodes that are up but keep failing. */
+/** Tries a change again after failures that may pass. */
 public final class Tries {
   private static final Logger LOG = LoggerFactory.getLogger(Tries.class);
   private static final int MOST_TRIES = 10;
   private static final Duration PAUSE_STEP = Duration.ofMillis(200);
-
-  /** One failure may be another's fault: a node cannot fetch from one that has just died. */
-  private static final int FAILURES_TO_AVOID = 2;
-
-  private final Catalog catalog;
-  private final Multiset<String> failures = ConcurrentHashMultiset.create();
 
   /** A failure that goes to the client whatever its code. */
   public static final class Final extends SeqshardException {
@@ -36,30 +27,20 @@ public final class Tries {
     }
   }
 
-  public Tries(Catalog catalog) {
-    this.catalog = catalog;
-  }
+  private Tries() {}
 
-  /** As the catalog has it, except that a node to avoid counts as lost. */
-  public Duration downFor(String node) {
-    return avoids(node) ? Placement.LOST_AFTER : catalog.downFor(node);
-  }
-
-  public boolean avoids(String node) {
-    return failures.count(node) >= FAILURES_TO_AVOID;
-  }
-
-  public <T> T run(Supplier<T> attempt) {
+  public static <T> T run(Supplier<T> attempt) {
     for (int tried = 1; ; tried++) {
       try {
         return attempt.get();
       } catch (SeqshardException e) {
-        if (tried == MOST_TRIES || !isWorthAnotherTry(e)) {
+        if (!isWorthAnotherTry(e)) {
           throw e;
         }
+        if (tried == MOST_TRIES) {
+          throw new Final(e.code(), String.valueOf(e.getMessage()));
+        }
         LOG.warn("Try {} at a change failed: {}", tried, e.getMessage());
-        // With nobody to blame, it may be the avoiding that leaves too few nodes.
-        NodeCalls.culprit(e).ifPresentOrElse(failures::add, failures::clear);
         pause(PAUSE_STEP.multipliedBy(tried));
       }
     }

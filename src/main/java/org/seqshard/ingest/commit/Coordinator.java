@@ -1,37 +1,45 @@
 package org.seqshard.ingest.commit;
 
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
-import org.seqshard.ingest.build.Build;
-import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.upload.UploadHolders;
 import org.seqshard.wire.Addition;
-import org.seqshard.wire.BinTask;
-import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.ChangeReply;
+import org.seqshard.wire.ChangeRequest;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.Upload;
 
-/** Sees one change through to its commit, building it again if a node fails on the way. */
+/** Sees one change through to its commit, on this node or on the one that is building. */
 public final class Coordinator {
+  /** So that the changes of a failed builder do not each take a turn of their own. */
+  private static final int MOST_JITTER_MILLIS = 500;
+
   private final Change change;
-  private final Build.Tools tools;
+  private final Optional<Long> since;
   private final Catalog catalog;
-  private final BuildTurns turns;
+  private final Batches batches;
   private final UploadHolders holders;
-  private final Tries tries;
-  private final boolean fenced;
+
+  /** The builders that were given the change and gave no outcome. They may yet commit it. */
+  private final Set<String> silentBuilders = new HashSet<>();
+
   private final Set<SampleRecord> firstSeen;
 
   /** A version that had been made when the change was sent. */
@@ -40,17 +48,15 @@ public final class Coordinator {
   public Coordinator(
       Change change,
       Optional<Long> since,
-      Build.Tools tools,
-      BuildTurns turns,
+      Catalog catalog,
+      Batches batches,
       UploadHolders holders) {
     this.change = change;
-    this.tools = tools;
-    this.catalog = tools.catalog();
-    this.turns = turns;
+    this.since = since;
+    this.catalog = catalog;
+    this.batches = batches;
     this.holders = holders;
-    this.fenced = since.isPresent();
     this.sentAfter = since.orElseGet(() -> newestAtUpload(change));
-    this.tries = new Tries(catalog);
     try (StateHold pin = catalog.pin()) {
       this.firstSeen =
           recordsOfNamedSamples(pin.state()).stream()
@@ -71,85 +77,78 @@ public final class Coordinator {
   }
 
   public Outcome run() {
-    return tries.run(this::tryOnce);
+    try {
+      return Tries.run(this::tryOnce);
+    } catch (SeqshardException e) {
+      if (silentBuilders.isEmpty() || e.code().httpStatus() < 500) {
+        throw e;
+      }
+      throw new SeqshardException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The change may or may not have been made; repeat it to settle that. " + e.getMessage());
+    }
   }
 
   private Outcome tryOnce() {
-    Revision revision = reviseNewest(0);
-    if (revision.additions().isEmpty()) {
-      return commit(revision, CommitVersion.getDefaultInstance());
-    }
-    // Once before the wait for a turn, so that the client need not wait to hear of a loss.
-    holders.require(uploads(revision));
-    try (BuildTurns.Turn turn = turns.take();
-        StateHold parent = catalog.pin()) {
-      return build(turn.id(), parent.state());
-    }
-  }
-
-  private Outcome build(long id, CatalogState parent) {
-    parent.requireMigrated();
-    int generation = parent.nextGeneration();
-    Revision revision = revise(parent, generation);
-    if (revision.additions().isEmpty()) {
-      return commit(revision, CommitVersion.getDefaultInstance());
-    }
-    var task = BinTask.newBuilder();
-    revision.additions().stream()
-        .collect(Collectors.groupingBy(addition -> addition.getUpload().getNode()))
-        .forEach((node, own) -> task.addSuppliesBuilder().setNode(node).addAllAdditions(own));
-    CommitVersion files;
-    try {
-      files = new Build(tools, id, parent, tries::downFor).run(task.build());
-    } catch (SeqshardException e) {
-      throw explain(e, uploads(revision));
-    }
-    return commitBuilt(revision, generation, files.toBuilder().setBuild(id).build());
-  }
-
-  /** Changes that need no build, such as a removal, do not wait for this one, nor undo its work. */
-  private Outcome commitBuilt(Revision built, int generation, CommitVersion files) {
     while (true) {
-      long known = catalog.current().version();
-      Revision newest = reviseNewest(generation);
-      if (!newest.additions().equals(built.additions())) {
-        throw new SeqshardException(
-            ErrorCode.UNAVAILABLE, "Another change got ahead of the build.");
+      Revision revision = reviseNewest();
+      if (revision.additions().isEmpty()) {
+        return revision
+            .earlierOutcome()
+            .orElseGet(() -> new Outcome(Tries.commit(catalog, revision.toCommit()), true));
       }
-      try {
-        return commit(newest, files);
-      } catch (SeqshardException e) {
-        if (e.code() != ErrorCode.UNAVAILABLE || catalog.current().version() == known) {
-          throw e;
-        }
+      // Before the wait for a turn, so that the client need not wait to hear of a loss.
+      requireUploads(revision);
+      CatalogState state = catalog.current();
+      Optional<String> builder =
+          batches.turns().otherBuilder(state).filter(node -> !silentBuilders.contains(node));
+      Optional<Outcome> outcome =
+          builder.isPresent() ? handOver(builder.get(), state) : batches.build(this);
+      if (outcome.isPresent()) {
+        return outcome.get();
       }
     }
   }
 
-  /** A node that was spared all work and is still at fault cannot hand out its uploads. */
-  private SeqshardException explain(SeqshardException failure, List<Upload> uploads) {
-    holders.require(uploads);
-    if (failure.code() == ErrorCode.OVERLOADED) {
-      // A builder has too many files, which may last. Clients wait out OVERLOADED without end.
-      return new Tries.Final(ErrorCode.UNAVAILABLE, failure.getMessage());
+  private Optional<Outcome> handOver(String builder, CatalogState state) {
+    var request =
+        ChangeRequest.newBuilder()
+            .setJson(ByteString.copyFrom(Json.write(change)))
+            .setIndex(state.index());
+    since.ifPresent(request::setSince);
+    try {
+      ChangeReply reply = batches.calls().call(builder, stub -> stub.commitChange(request.build()));
+      return Optional.of(new Outcome(reply.getVersion(), reply.getChanged()));
+    } catch (SeqshardException e) {
+      if (e.code().httpStatus() < 500) {
+        throw NodeCalls.withoutCulprit(e);
+      }
+      silentBuilders.add(builder);
+      Tries.pause(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MOST_JITTER_MILLIS)));
+      return Optional.empty();
     }
-    String culprit = NodeCalls.culprit(failure).filter(tries::avoids).orElse("");
-    List<Upload> stuck = uploads.stream().filter(u -> u.getNode().equals(culprit)).toList();
-    return stuck.isEmpty() ? failure : Receipts.lost(stuck);
+  }
+
+  Change change() {
+    return change;
+  }
+
+  void requireUploads(Revision revision) {
+    holders.require(revision.additions().stream().map(Addition::getUpload).toList());
   }
 
   /**
    * A version shows only a delay after it commits. A commit must build on it at once, but a repeat
    * may not name it before every query would read it.
    */
-  private Revision reviseNewest(int generation) {
+  private Revision reviseNewest() {
     try (StateHold pin = catalog.pin()) {
-      Revision shown = revise(pin.state(), generation);
+      Revision shown = revise(pin.state(), 0, pin.state().nextSampleId());
       CatalogState committed = catalog.current();
       if (shown.earlierOutcome().isPresent() || committed.version() == pin.state().version()) {
         return shown;
       }
-      Revision newest = revise(committed, generation);
+      Revision newest = revise(committed, 0, committed.nextSampleId());
       return newest.earlierOutcome().isPresent() ? shown : newest;
     }
   }
@@ -159,10 +158,10 @@ public final class Coordinator {
    * another node, and then undone. So only a client that still listens can have it made again. The
    * request may have lain unread all through the pause, so the client says what it had seen.
    */
-  private Revision revise(CatalogState state, int generation) {
-    var revision = new Revision(change, state, generation);
+  Revision revise(CatalogState state, int generation, int firstId) {
+    var revision = new Revision(change, state, generation, firstId);
     if (revision.earlierOutcome().isEmpty() && mayBeLate(state)) {
-      throw fenced
+      throw since.isPresent()
           ? new Tries.Final(
               ErrorCode.UNAVAILABLE,
               "Another change to the same samples came first. Send this again.")
@@ -186,16 +185,5 @@ public final class Coordinator {
   private List<SampleRecord> recordsOfNamedSamples(CatalogState state) {
     Set<String> names = change.names();
     return state.samples().stream().filter(record -> names.contains(record.getName())).toList();
-  }
-
-  private Outcome commit(Revision revision, CommitVersion files) {
-    return revision
-        .earlierOutcome()
-        .orElseGet(
-            () -> new Outcome(Tries.commit(catalog, revision.toCommit().mergeFrom(files)), true));
-  }
-
-  private static List<Upload> uploads(Revision revision) {
-    return revision.additions().stream().map(Addition::getUpload).toList();
   }
 }

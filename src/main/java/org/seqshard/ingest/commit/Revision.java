@@ -39,13 +39,14 @@ final class Revision {
    * Throws if the change conflicts with what is stored.
    *
    * @param generation for new tracks; above that of every track ever committed
+   * @param firstId for new samples
    */
-  Revision(Change change, CatalogState state, int generation) {
+  Revision(Change change, CatalogState state, int generation, int firstId) {
     this.state = state;
     this.stored = state.dataset();
     this.replace = change.replace();
     this.generation = generation;
-    this.nextId = state.nextSampleId();
+    this.nextId = firstId;
     for (Change.Sample sample : change.samples()) {
       String genome = sample.genome();
       if (genome == null) {
@@ -66,6 +67,15 @@ final class Revision {
 
   List<Addition> additions() {
     return additions;
+  }
+
+  /** The first id that it leaves unused. */
+  int nextId() {
+    return nextId;
+  }
+
+  CommitVersion.Records records() {
+    return CommitVersion.Records.newBuilder().addAllStarted(started).addAllEnded(ended).build();
   }
 
   CommitVersion.Builder toCommit() {

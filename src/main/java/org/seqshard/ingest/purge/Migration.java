@@ -5,7 +5,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.build.Build;
+import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.BinTask;
@@ -18,44 +18,42 @@ import org.slf4j.LoggerFactory;
  * anew, but from all retained versions. One catalog entry swaps the files, so after a crash at any
  * step the old ones still stand and it starts again.
  */
-public record Migration(Build.Tools tools, BuildTurns turns) {
+public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
   /** Every node calls this again and again, and the catalog's leader acts. */
   public void runIfDue() {
-    Catalog catalog = tools.catalog();
     if (catalog.isLeader() && catalog.current().awaitsMigration()) {
-      var tries = new Tries(catalog);
-      var _ = tries.run(() -> rebuild(tries));
+      try (BuildTurns.Turn turn = turns.take()) {
+        var _ = turn.keepTrying(() -> rebuild(turn));
+      }
     }
   }
 
-  private long rebuild(Tries tries) {
-    Catalog catalog = tools.catalog();
-    try (BuildTurns.Turn turn = turns.take();
-        StateHold pin = catalog.pin()) {
+  private long rebuild(BuildTurns.Turn turn) {
+    try (StateHold pin = catalog.pin()) {
       CatalogState parent = pin.state();
       if (!parent.awaitsMigration()) {
         return parent.version();
       }
       LOG.info("Rewriting the files of an earlier release. Queries and loads wait for that.");
       var task = BinTask.newBuilder().setPurge(true).setIndex(parent.index()).build();
-      CommitVersion files = new Build(tools, turn.id(), parent, tries::downFor).run(task);
+      CommitVersion files = builds.run(turn, parent, task);
       return Tries.commit(catalog, files.toBuilder().setBuild(turn.id()).setMigration(true));
     }
   }
 
   /** Returns once queries on this node meet no file in an earlier format. */
   public void await() {
-    while (tools.catalog().current().awaitsMigration() || queriesReadOldFiles()) {
+    while (catalog.current().awaitsMigration() || queriesReadOldFiles()) {
       Tries.pause(LOOK_EVERY);
     }
   }
 
   /** Queries get a new state a little after the node has heard of it. */
   private boolean queriesReadOldFiles() {
-    try (StateHold pin = tools.catalog().pin()) {
+    try (StateHold pin = catalog.pin()) {
       return pin.state().awaitsMigration();
     } catch (SeqshardException _) {
       // Without the voters they get none.

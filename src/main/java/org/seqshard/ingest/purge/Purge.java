@@ -10,9 +10,10 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.build.Build;
+import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
+import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
@@ -24,11 +25,14 @@ import org.seqshard.wire.VersionRecord;
  * Takes removed samples off the disks. Their private text lies among shared text in the
  * dictionaries, so every range is built anew from the samples that remain.
  */
-public record Purge(Build.Tools tools, BuildTurns turns) {
+public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildTurns turns) {
   /** Does only the sweep if nothing has been removed or replaced since the last purge. */
   public PurgeReport run(boolean endPins, int waitSeconds, long sinceIndex) {
-    var tries = new Tries(tools.catalog());
-    List<Long> ended = tries.run(() -> rebuild(endPins, sinceIndex, tries));
+    requireInTime(sinceIndex);
+    List<Long> ended;
+    try (BuildTurns.Turn turn = turns.take()) {
+      ended = turn.keepTrying(() -> rebuild(turn, endPins, sinceIndex));
+    }
     return report(ended, SweepTask.newBuilder().setWaitSeconds(waitSeconds));
   }
 
@@ -36,14 +40,16 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
     return report(List.of(), SweepTask.newBuilder().setWaitSeconds(waitSeconds));
   }
 
-  /** Returns the versions that it ended. */
-  private List<Long> rebuild(boolean endPins, long sinceIndex, Tries tries) {
-    Catalog catalog = tools.catalog();
+  private void requireInTime(long sinceIndex) {
     if (LateChanges.isLateForPurge(catalog.current(), sinceIndex)) {
       throw new Tries.Final(ErrorCode.UNAVAILABLE, LateChanges.REFUSAL);
     }
-    try (BuildTurns.Turn turn = turns.take();
-        StateHold pin = catalog.pin()) {
+  }
+
+  /** Returns the versions that it ended. */
+  private List<Long> rebuild(BuildTurns.Turn turn, boolean endPins, long sinceIndex) {
+    requireInTime(sinceIndex);
+    try (StateHold pin = catalog.pin()) {
       CatalogState parent = pin.state();
       parent.requireMigrated();
       if (parent.unpurgedSamples() == 0) {
@@ -51,7 +57,7 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
       }
       requireNoPins(parent, endPins);
       var task = BinTask.newBuilder().setPurge(true).setIndex(parent.index()).build();
-      CommitVersion files = new Build(tools, turn.id(), parent, tries::downFor).run(task);
+      CommitVersion files = builds.run(turn, parent, task);
       CatalogState newest = catalog.current();
       requireNoPins(newest, endPins);
       if (newest.head().getUnpurgedSamples() != parent.head().getUnpurgedSamples()) {
@@ -79,7 +85,7 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
   private PurgeReport report(List<Long> ended, SweepTask.Builder task) {
     CatalogState state;
     // Held any longer, the pin would itself keep old files from being deleted.
-    try (StateHold pin = tools.catalog().pin()) {
+    try (StateHold pin = catalog.pin()) {
       state = pin.state();
     }
     List<String> problems = new ArrayList<>();
@@ -98,7 +104,7 @@ public record Purge(Build.Tools tools, BuildTurns turns) {
 
   private Optional<String> sweep(String node, SweepTask task) {
     try {
-      SweepResult left = tools.calls().call(node, stub -> stub.sweep(task));
+      SweepResult left = calls.call(node, stub -> stub.sweep(task));
       if (left.getOldFiles() > 0) {
         return Optional.of(
             "%s still has %d old files, which a query or a merge may be reading."

@@ -3,25 +3,34 @@ package org.seqshard.ingest.transfer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.Stage;
+import org.seqshard.wire.TaskResult;
 
 /**
- * This node's scratch space for each build. It lasts as long as the catalog shows the build, so a
- * coordinator that dies leaves neither files nor running work behind. Thread-safe.
+ * What this node keeps for a build, and for those that take it over. It lasts as long as the
+ * catalog shows their work, so a coordinator that dies leaves nothing behind for long. Thread-safe.
  */
 public final class BuildSpaces {
   private static final String ENDED = "The build has ended.";
 
   private final Catalog catalog;
   private final Path scratch;
-  private final Map<Long, Site> byBuild = new HashMap<>();
+  private final Map<Long, Site> byWork = new HashMap<>();
 
-  public record Site(Workspace workspace, Cancellation ended) {
+  /** The stages and tasks are by their keys. */
+  public record Site(
+      Workspace workspace,
+      Cancellation ended,
+      Map<Long, Stage> stages,
+      Map<Long, CompletableFuture<TaskResult>> tasks) {
     public FileStore store() {
       return workspace.store();
     }
@@ -32,14 +41,20 @@ public final class BuildSpaces {
     this.scratch = scratch;
   }
 
-  public Site of(long build) {
-    var _ = catalog.awaitIndex(build);
+  public Site of(long work) {
+    var _ = catalog.awaitIndex(work);
     synchronized (this) {
-      if (!isRegistered(build, catalog.current())) {
+      if (!isRegistered(work, catalog.current())) {
         throw ended();
       }
-      return byBuild.computeIfAbsent(
-          build, _ -> new Site(Workspace.within(scratch), new Cancellation()));
+      return byWork.computeIfAbsent(
+          work,
+          _ ->
+              new Site(
+                  Workspace.within(scratch),
+                  new Cancellation(),
+                  new ConcurrentHashMap<>(),
+                  new ConcurrentHashMap<>()));
     }
   }
 
@@ -49,17 +64,17 @@ public final class BuildSpaces {
 
   public synchronized void clearEnded() {
     CatalogState state = catalog.current();
-    byBuild.forEach(
-        (build, site) -> {
-          if (!isRegistered(build, state)) {
+    byWork.forEach(
+        (work, site) -> {
+          if (!isRegistered(work, state)) {
             site.ended().cancel(ErrorCode.UNAVAILABLE, ENDED);
             site.workspace().close();
           }
         });
-    byBuild.values().removeIf(site -> site.ended().isCancelled());
+    byWork.values().removeIf(site -> site.ended().isCancelled());
   }
 
-  private static boolean isRegistered(long build, CatalogState state) {
-    return state.build().filter(registered -> registered.getId() == build).isPresent();
+  private static boolean isRegistered(long work, CatalogState state) {
+    return state.build().filter(registered -> registered.getWork() == work).isPresent();
   }
 }

@@ -9,15 +9,18 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.net.Clock;
+import org.seqshard.cluster.net.Peer;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcErrors;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.IngestGrpc;
 import org.seqshard.wire.IngestGrpc.IngestBlockingStub;
 
 /**
  * Calls that may rightly take hours, so that no deadline fits them. One ends when its node is down
- * or its connection stops answering pings, and its failure names the node at fault.
+ * or is silent to this one, and its failure names the node at fault.
  */
 public final class NodeCalls {
   /** Outlasts an election, during which every node looks down. */
@@ -39,7 +42,9 @@ public final class NodeCalls {
       Context before = context.attach();
       running.put(context, node);
       try {
-        return call.apply(IngestGrpc.newBlockingStub(peers.channel(node)));
+        T answer = call.apply(IngestGrpc.newBlockingStub(peers.channel(node)));
+        peers.health().of(node).heard();
+        return answer;
       } catch (StatusRuntimeException | SeqshardException e) {
         throw blame(node, RpcErrors.fromStatus(node, e));
       } finally {
@@ -49,26 +54,40 @@ public final class NodeCalls {
     }
   }
 
-  /** Runs a call that watches the node in its own way. */
-  public static void blaming(String node, Runnable call) {
-    try {
-      call.run();
-    } catch (SeqshardException e) {
-      throw blame(node, e);
-    }
-  }
-
   public boolean isGone(String node) {
     return catalog.downFor(node).compareTo(GIVEN_UP_AFTER) > 0;
   }
 
+  /** Zero for a node that is worth a call. One that only this node cannot reach is not. */
+  public Duration outOfReachFor(String node) {
+    Duration down = catalog.downFor(node);
+    Peer peer = peers.health().of(node);
+    // Asking sends pings, so only those that have failed are asked about.
+    return down.isZero() && peer.hasFailed() && peer.isSilent(clock().nanos())
+        ? Duration.ofNanos(Timing.SILENT)
+        : down;
+  }
+
+  public Clock clock() {
+    return peers.clock();
+  }
+
+  /** Also pings the nodes that were out of reach, so that a build knows them to be back. */
   public void cancelCallsToGoneNodes() {
     running.forEach(
         (context, node) -> {
-          if (isGone(node)) {
+          if (isGone(node) || peers.health().of(node).isSilent(clock().nanos())) {
             context.cancel(null);
           }
         });
+    catalog
+        .current()
+        .nodes()
+        .keySet()
+        .forEach(
+            node -> {
+              var _ = outOfReachFor(node);
+            });
   }
 
   /** The last node in the chain of calls that failed; empty if the failure arose here. */
@@ -76,7 +95,14 @@ public final class NodeCalls {
     return Optional.ofNullable(failure.details().get(CULPRIT)).map(Object::toString);
   }
 
-  public static SeqshardException blame(String node, SeqshardException failure) {
+  /** For a failure that is the caller's own fault, whichever node found it. */
+  public static SeqshardException withoutCulprit(SeqshardException failure) {
+    Map<String, Object> details = new HashMap<>(failure.details());
+    details.remove(CULPRIT);
+    return new SeqshardException(failure.code(), failure.getMessage(), details, failure);
+  }
+
+  private static SeqshardException blame(String node, SeqshardException failure) {
     Map<String, Object> details = new HashMap<>(failure.details());
     details.putIfAbsent(CULPRIT, node);
     return new SeqshardException(failure.code(), failure.getMessage(), details, failure);

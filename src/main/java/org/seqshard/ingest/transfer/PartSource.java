@@ -1,12 +1,10 @@
 package org.seqshard.ingest.transfer;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.bins.BinRecords;
@@ -19,7 +17,6 @@ import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.wire.Addition;
-import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.SliceHead;
@@ -30,18 +27,15 @@ public final class PartSource {
 
   private final FileStore store;
   private final Uploads uploads;
-  private final BuildSpaces sites;
-  private final Workers workers;
+  private final Path scratch;
 
-  /** Apart from the workers, so that an export does not wait for a build. */
+  /** Apart from the builders, so that an export or a pull does not wait for a task. */
   private final Workers readers;
 
-  public PartSource(
-      FileStore store, Uploads uploads, BuildSpaces sites, Workers workers, Workers readers) {
+  public PartSource(FileStore store, Uploads uploads, Path scratch, Workers readers) {
     this.store = store;
     this.uploads = uploads;
-    this.sites = sites;
-    this.workers = workers;
+    this.scratch = scratch;
     this.readers = readers;
   }
 
@@ -57,16 +51,9 @@ public final class PartSource {
 
   private List<Slice> slices(PartsRequest.Slices request) {
     List<Slice> slices = new ArrayList<>();
-    for (Addition addition : request.getSupply().getAdditionsList()) {
+    for (Addition addition : request.getAdditionsList()) {
       StoredFile file = uploads.open(addition.getUpload());
-      request.getRangesList().forEach(range -> slices.addAll(cut(addition, file, range)));
-    }
-    Set<Integer> wanted =
-        request.getRangesList().stream().map(r -> (int) r.getLow().getKey()).collect(toSet());
-    for (FileRef relayed : request.getSupply().getFilesList()) {
-      Slice.read(sites.of(request.getBuild()).store().open(relayed)).stream()
-          .filter(slice -> wanted.contains(slice.head().getRange()))
-          .forEach(slices::add);
+      slices.addAll(cut(addition, file, request.getRange()));
     }
     return slices;
   }
@@ -74,7 +61,7 @@ public final class PartSource {
   private static List<Slice> cut(Addition addition, StoredFile file, Range range) {
     int low = (int) range.getLow().getKey();
     int high = (int) range.getHigh().getKey();
-    var head = SliceHead.newBuilder().setRange(low).setSample(addition.getSample());
+    var head = SliceHead.newBuilder().setSample(addition.getSample());
     if (!addition.getTrack().isEmpty()) {
       head.setTrack(addition.getTrack()).setGeneration(addition.getGeneration());
       return List.of(new Slice(head.build(), new StagedTrack(file).slice(low, high)));
@@ -87,23 +74,18 @@ public final class PartSource {
         : List.of(bins);
   }
 
-  private List<MemorySegment> suffixes(PartsRequest.Slices request) {
-    FileStore staged = sites.of(request.getBuild()).store();
-    List<StoredFile> files = staged.open(request.getSupply().getFilesList());
-    // The slices stay mapped after their files are deleted.
-    try (var slices = Workspace.within(staged.folder())) {
-      return workers.run(
-          () ->
-              request.getRangesList().stream()
-                  .map(range -> slice(files, range, slices.store()))
-                  .toList());
+  private List<MemorySegment> suffixes(PartsRequest.Suffixes request) {
+    List<StoredFile> files = store.open(request.getFilesList());
+    // The slice stays mapped after its file is deleted.
+    try (var slices = Workspace.within(scratch)) {
+      return List.of(
+          readers
+              .run(
+                  () ->
+                      SuffixRuns.slice(files, request.getLow(), request.getHigh(), slices.store()))
+              .map(slice -> slices.store().open(slice).whole())
+              .orElse(NO_BYTES));
     }
-  }
-
-  private static MemorySegment slice(List<StoredFile> files, Range range, FileStore slices) {
-    return SuffixRuns.slice(files, range.getLow(), range.getHigh(), slices)
-        .map(slice -> slices.open(slice).whole())
-        .orElse(NO_BYTES);
   }
 
   private List<MemorySegment> stored(PartsRequest.Stored request) {

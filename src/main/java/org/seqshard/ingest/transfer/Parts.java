@@ -2,7 +2,6 @@ package org.seqshard.ingest.transfer;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,8 +14,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.seqshard.common.Foreground;
@@ -25,8 +22,6 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
-import org.seqshard.wire.Range;
-import org.seqshard.wire.Supply;
 
 /** Pulls runs of bytes from other nodes into scratch space, in one call to each. */
 public final class Parts {
@@ -58,10 +53,6 @@ public final class Parts {
       return requireNonNull(byWant.get(want));
     }
 
-    public List<MemorySegment> from(String node) {
-      return of(Iterables.indexOf(wants, want -> want.nodes().contains(node)));
-    }
-
     /** Where there was one want. */
     public List<MemorySegment> only() {
       return of(0);
@@ -81,24 +72,6 @@ public final class Parts {
     this.calls = calls;
     this.local = local;
     this.scratch = scratch;
-  }
-
-  /** Asks each supply, as uploads or as suffixes, for its share of the ranges. */
-  public Pulled pull(
-      long build,
-      List<Range> ranges,
-      List<Supply> supplies,
-      BiFunction<PartsRequest.Builder, PartsRequest.Slices, PartsRequest.Builder> kind) {
-    var slices = PartsRequest.Slices.newBuilder().setBuild(build);
-    slices.addAllRanges(boundsOf(ranges));
-    return pull(
-        supplies.stream()
-            .collect(
-                Collectors.toMap(
-                    Supply::getNode,
-                    supply ->
-                        kind.apply(PartsRequest.newBuilder(), slices.setSupply(supply).build())
-                            .build())));
   }
 
   public Pulled pull(Map<String, PartsRequest> requests) {
@@ -149,7 +122,8 @@ public final class Parts {
     Iterator<String> nodes =
         pulled.wants.get(want).nodes().stream()
             .sorted(
-                Comparator.comparingInt(node -> node.equals(self) ? 0 : calls.isGone(node) ? 2 : 1))
+                Comparator.comparingInt(
+                    node -> node.equals(self) ? 0 : calls.outOfReachFor(node).isZero() ? 1 : 2))
             .iterator();
     while (true) {
       String node = nodes.next();
@@ -179,11 +153,5 @@ public final class Parts {
           lane.write(MemorySegment.ofBuffer(chunk.getData().asReadOnlyByteBuffer()));
         });
     return lengths;
-  }
-
-  public static List<Range> boundsOf(List<Range> ranges) {
-    return ranges.stream()
-        .map(range -> Range.newBuilder().setLow(range.getLow()).setHigh(range.getHigh()).build())
-        .toList();
   }
 }

@@ -28,6 +28,7 @@ public record IngestRoutes(Loads loads) {
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
         Route.post("/v1/changes", Access.ADMIN, this::commit),
+        Route.get("/v1/build", Access.READER, this::buildStatus),
         Route.get("/v1/fasta", Access.READER, this::export));
   }
 
@@ -81,6 +82,10 @@ public record IngestRoutes(Loads loads) {
     Outcome outcome = loads.commit(change, exchange.number("since", 0, Long.MAX_VALUE));
     exchange.note("version", outcome.version());
     exchange.sendJson(outcome);
+  }
+
+  private void buildStatus(Exchange exchange) throws IOException {
+    exchange.sendJson(loads.buildStatus().<Object>map(status -> status).orElse(Map.of()));
   }
 
   private void export(Exchange exchange) throws IOException {

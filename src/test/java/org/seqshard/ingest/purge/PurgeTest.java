@@ -39,7 +39,7 @@ class PurgeTest {
 
   @BeforeEach
   void loadThreeAndRemoveTheLast(@TempDir Path folder) {
-    cluster = new LoadCluster(folder, 3, 64);
+    cluster = new LoadCluster(folder, 3);
     loads = cluster.nodes.getFirst().loads;
     cluster.load(COHORT.samples(0, 3));
     remove(2);
@@ -54,7 +54,7 @@ class PurgeTest {
   void binFilesAreThoseOfAClusterThatNeverHadTheSample(@TempDir Path folder) {
     assertEquals(List.of(0L, 1L, 2L), purge(false).endedVersions());
 
-    try (var innocent = new LoadCluster(folder, 3, 64)) {
+    try (var innocent = new LoadCluster(folder, 3)) {
       innocent.load(COHORT.samples(0, 2));
       assertEquals(files(innocent, RangeKind.BIN_RANGE), files(cluster, RangeKind.BIN_RANGE));
       assertEquals(innocent.suffixEntries(), cluster.suffixEntries());
@@ -68,6 +68,7 @@ class PurgeTest {
   @Test
   void verificationPassesOnlyOnceEveryNodeHasDeletedItsOldFiles() {
     Change staged = cluster.upload(COHORT.samples(2, 3));
+    cleanUp();
     assertEquals(1, loads.verifyPurge(0).problems().size());
 
     assertEquals(3, purge(false).problems().size());
@@ -184,7 +185,7 @@ class PurgeTest {
     assertEquals(4, purge(false).version());
 
     assertTrue(killed.get());
-    try (var innocent = new LoadCluster(folder, 3, 64)) {
+    try (var innocent = new LoadCluster(folder, 3)) {
       innocent.load(COHORT.samples(0, 1));
       assertEquals(files(innocent, RangeKind.BIN_RANGE), files(cluster, RangeKind.BIN_RANGE));
     }

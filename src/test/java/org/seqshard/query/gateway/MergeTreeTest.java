@@ -37,7 +37,7 @@ class MergeTreeTest {
   @ValueSource(ints = {0, 1})
   void countsThroughRelaysEqualTheReference(int deadNodes) {
     List<SampleInput> samples = new Cohort(CohortSpec.related(1, 30_000)).samples(0, 4);
-    try (var cluster = new LoadCluster(folder, NODES, NODES, LoadCluster.SETTINGS)) {
+    try (var cluster = new LoadCluster(folder, NODES, LoadCluster.SETTINGS)) {
       var _ = cluster.load(samples);
       Set<String> methods = ConcurrentHashMap.newKeySet();
       cluster.beforeCall = call -> methods.add(call.method());

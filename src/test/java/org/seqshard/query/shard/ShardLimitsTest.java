@@ -20,6 +20,7 @@ import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.ingest.LoadCluster;
+import org.seqshard.query.gateway.Account;
 import org.seqshard.wire.ShardRequest;
 
 /** Work on a shard is refused, and the node lives, when others hold the heap. */
@@ -31,8 +32,7 @@ class ShardLimitsTest {
 
   @BeforeEach
   void load() {
-    cluster =
-        new LoadCluster(folder, 1, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build());
+    cluster = new LoadCluster(folder, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build());
     String many =
         IntStream.range(0, 40_000)
             .mapToObj(i -> "a\t%d\t%d\tn%d\n".formatted(i % 50, 50 + i % 47, i))

@@ -53,8 +53,7 @@ class SilentDamageTest {
   @BeforeAll
   static void load() {
     var cohort = new Cohort(new CohortSpec(SEED, 12_000, 2, false, false));
-    cluster =
-        new LoadCluster(folder, 1, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build());
+    cluster = new LoadCluster(folder, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build());
     node = cluster.nodes.getFirst();
     cluster.load(cohort.samples(0, 4));
     cluster.load(cohort.samples(4, 5));

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.server.Node;
 import org.seqshard.server.TestCluster;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
@@ -113,13 +114,14 @@ class BackupTest {
 
   @Test
   void checkFailsWhenTheOnlyCopyIsDamaged() throws IOException {
-    // No split may leave a larger file behind than the catalog names.
+    // No split may replace the file.
     var settings = TestCluster.TINY.toBuilder().setMinCopies(1).setRangeBytes(1 << 30).build();
     try (var cluster = new TestCluster(folder, 1, settings)) {
       cluster.load(cohort.samples(0, 1));
       assertEquals(ExitCode.OK, run(cluster, "check"));
 
-      damageLargestFile(cluster.node(0).store().folder());
+      Node node = cluster.node(0);
+      damage(node.store().path(node.catalog().current().ranges().getLast().getFiles(0).getName()));
 
       assertEquals(ExitCode.FAILED, run(cluster, "check"));
     }
@@ -127,11 +129,14 @@ class BackupTest {
 
   private static void damageLargestFile(Path files) throws IOException {
     try (Stream<Path> all = Files.list(files)) {
-      Path largest = all.max(Comparator.comparingLong(f -> f.toFile().length())).orElseThrow();
-      byte[] bytes = Files.readAllBytes(largest);
-      bytes[100] ^= 1;
-      Files.write(largest, bytes);
+      damage(all.max(Comparator.comparingLong(f -> f.toFile().length())).orElseThrow());
     }
+  }
+
+  private static void damage(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[100] ^= 1;
+    Files.write(file, bytes);
   }
 
   private static int run(TestCluster cluster, String... arguments) {

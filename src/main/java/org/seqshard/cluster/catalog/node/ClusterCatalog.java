@@ -27,6 +27,7 @@ import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.catalog.voters.VoterService;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
@@ -81,6 +82,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .setFolder(folder.identity())
             .setBoot(Ids.draw())
             .setHttpUrl(config.httpUrl())
+            .setBulkThreads(Foreground.BULK_THREADS)
             .setZone(config.zone())
             .build();
     follower = new Follower(name, history, peers, applier);

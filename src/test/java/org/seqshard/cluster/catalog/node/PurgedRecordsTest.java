@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -54,20 +55,19 @@ class PurgedRecordsTest {
   }
 
   private List<Path> filesWithSecret() throws IOException {
-    List<Path> found = new ArrayList<>();
-    try (var paths = Files.walk(root)) {
-      // The lock file is left alone: closing it would release this process's lock.
-      for (Path file :
-          paths.filter(p -> Files.isRegularFile(p) && !p.endsWith("in_use.lock")).toList()) {
-        try {
-          if (Files.readString(file, ISO_8859_1).contains(SECRET)) {
-            found.add(file);
-          }
-        } catch (NoSuchFileException _) {
-          // Replaced since it was listed.
+    // The lock file is left alone: closing it would release this process's lock.
+    try (var paths =
+        Files.walk(root).filter(p -> Files.isRegularFile(p) && !p.endsWith("in_use.lock"))) {
+      List<Path> found = new ArrayList<>();
+      for (Path file : paths.toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(SECRET)) {
+          found.add(file);
         }
       }
+      return found;
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      // A node replaced a file meanwhile.
+      return filesWithSecret();
     }
-    return found;
   }
 }

@@ -1,0 +1,93 @@
+package org.seqshard.ingest.build;
+
+import java.util.concurrent.CompletableFuture;
+import org.seqshard.cluster.net.Calls;
+import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.ingest.transfer.BuildSpaces;
+import org.seqshard.ingest.transfer.BuildSpaces.Site;
+import org.seqshard.wire.FetchRequest;
+import org.seqshard.wire.Order;
+import org.seqshard.wire.RecallReply;
+import org.seqshard.wire.RecallRequest;
+import org.seqshard.wire.Stage;
+import org.seqshard.wire.TaskResult;
+
+/**
+ * Carries out a coordinator's orders on this node. It remembers each task by its key, so one that
+ * is ordered again, by this coordinator or the next, is not done twice. Thread-safe.
+ */
+public record BuildWorker(
+    String self, FileCopy copy, BuildSpaces sites, BinBuilder bins, SuffixBuilder suffixes) {
+  public TaskResult obey(Order order) {
+    Site site = sites.of(order.getWork());
+    return switch (order.getStepCase()) {
+      case MAKE -> makeOnce(order, site);
+      case SPREAD -> TaskResult.newBuilder().setSpread(copy.spread(order.getSpread())).build();
+      case KEEP -> {
+        fetchInputs(order);
+        site.tasks().put(order.getKey(), CompletableFuture.completedFuture(order.getKeep()));
+        yield TaskResult.getDefaultInstance();
+      }
+      case STEP_NOT_SET -> {
+        fetchInputs(order);
+        yield TaskResult.getDefaultInstance();
+      }
+    };
+  }
+
+  /** The keys of the tasks that this node has, or is working on. */
+  public RecallReply recall(RecallRequest request) {
+    return RecallReply.newBuilder()
+        .addAllKeys(sites.of(request.getWork()).tasks().keySet())
+        .build();
+  }
+
+  private void fetchInputs(Order order) {
+    copy.fetch(self, order.getInputs().toBuilder().setClaim(order.getWork()).build());
+  }
+
+  private TaskResult makeOnce(Order order, Site site) {
+    Order.Make make = order.getMake();
+    if (make.hasStage()) {
+      site.stages().putIfAbsent(make.getStageKey(), make.getStage());
+    }
+    fetchInputs(order);
+    // On a thread of its own, so that it outlasts a call that is given up.
+    CompletableFuture<TaskResult> task =
+        site.tasks()
+            .computeIfAbsent(
+                order.getKey(),
+                _ ->
+                    CompletableFuture.supplyAsync(
+                        () -> make(make, site), Thread::startVirtualThread));
+    try {
+      TaskResult result = Calls.await(task);
+      // Claims the files, which keeps clean-up off them, and finds any that were lost since.
+      var files =
+          FetchRequest.newBuilder()
+              .addAllFiles(result.getFilesList())
+              .addAllFiles(result.getStagedList());
+      copy.fetch(self, files.setClaim(order.getWork()).build());
+      return result;
+    } catch (SeqshardException e) {
+      site.tasks().remove(order.getKey(), task);
+      throw e;
+    }
+  }
+
+  private TaskResult make(Order.Make make, Site site) {
+    Stage stage = site.stages().get(make.getStageKey());
+    if (stage == null) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE, self + " has started again during the build.");
+    }
+    return switch (stage.getTaskCase()) {
+      case BINS -> bins.run(stage.getBins(), make.getRange(), site);
+      case SAMPLES -> suffixes.sample(stage.getSamples(), make.getStagedList());
+      case SUFFIXES -> suffixes.run(stage.getStagedList(), make.getRange(), site);
+      case TASK_NOT_SET -> throw new IllegalArgumentException("a stage without a task");
+    };
+  }
+}

@@ -1,0 +1,102 @@
+package org.seqshard.ingest.build;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.ingest.table.World;
+import org.seqshard.ingest.transfer.BuildSpaces;
+import org.seqshard.ingest.transfer.NodeCalls;
+import org.seqshard.ingest.transfer.Workers;
+import org.seqshard.wire.Order;
+import org.seqshard.wire.TaskResult;
+
+/** The real cluster, as one try at a build sees it. Closing it drops the calls still open. */
+final class LiveWorld implements World, AutoCloseable {
+  private final Catalog catalog;
+  private final NodeCalls calls;
+  private final BuildTurns.Turn turn;
+  private final BuildProgress progress;
+  private final RandomGenerator random = new SplittableRandom();
+  private final BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
+  private final ExecutorService callers = Executors.newVirtualThreadPerTaskExecutor();
+
+  LiveWorld(Catalog catalog, NodeCalls calls, BuildTurns.Turn turn, BuildProgress progress) {
+    this.catalog = catalog;
+    this.calls = calls;
+    this.turn = turn;
+    this.progress = progress;
+  }
+
+  @Override
+  public long nanos() {
+    return calls.clock().listened();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return random;
+  }
+
+  @Override
+  public CatalogState state() {
+    return catalog.current();
+  }
+
+  @Override
+  public Duration downFor(String node) {
+    return calls.outOfReachFor(node);
+  }
+
+  @Override
+  public void send(
+      String node, Order order, Consumer<TaskResult> done, Consumer<SeqshardException> failed) {
+    callers.execute(
+        () -> {
+          try {
+            TaskResult result = calls.call(node, stub -> stub.obey(order));
+            progress.note(result);
+            answers.add(() -> done.accept(result));
+          } catch (SeqshardException e) {
+            progress.note(e);
+            answers.add(() -> failed.accept(e));
+          }
+        });
+  }
+
+  @Override
+  public void await(Duration most) {
+    if (!turn.isHeld()) {
+      throw BuildSpaces.ended();
+    }
+    try {
+      for (Runnable answer = answers.poll(most.toNanos(), NANOSECONDS);
+          answer != null;
+          answer = answers.poll()) {
+        answer.run();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Workers.stopping(e);
+    }
+  }
+
+  @Override
+  public void report(String step, int done, int total) {
+    progress.reach(step, done, total);
+  }
+
+  @Override
+  public void close() {
+    callers.shutdownNow();
+  }
+}

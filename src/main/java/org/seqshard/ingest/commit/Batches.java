@@ -1,0 +1,122 @@
+package org.seqshard.ingest.commit;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.common.Json;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.ingest.build.BuildRunner;
+import org.seqshard.ingest.build.BuildTurns;
+import org.seqshard.ingest.transfer.NodeCalls;
+
+/**
+ * The changes that wait for a build on this node. At each turn, all that go together are built as
+ * one {@link Batch}. Thread-safe.
+ */
+public final class Batches {
+  /** As many versions as are retained by default, so that each can be read once it is made. */
+  private static final int MOST_CHANGES = 10;
+
+  /** A batch is no larger than one change may be, which is what builders have the memory for. */
+  private static final int MOST_SAMPLES = 10_000;
+
+  private static final int MOST_UPLOADS = 100_000;
+  private static final int MOST_BYTES = 16 << 20;
+
+  private final Catalog catalog;
+  private final NodeCalls calls;
+  private final BuildTurns turns;
+  private final BuildRunner builds;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private boolean building;
+
+  /** The outcome is empty if the change turns out to need no build. */
+  record Waiting(Coordinator owner, int bytes, CompletableFuture<Optional<Outcome>> outcome) {}
+
+  public Batches(Catalog catalog, NodeCalls calls, BuildTurns turns, BuildRunner builds) {
+    this.catalog = catalog;
+    this.calls = calls;
+    this.turns = turns;
+    this.builds = builds;
+  }
+
+  BuildTurns turns() {
+    return turns;
+  }
+
+  NodeCalls calls() {
+    return calls;
+  }
+
+  Optional<Outcome> build(Coordinator owner) {
+    var own = new Waiting(owner, Json.write(owner.change()).length, new CompletableFuture<>());
+    enqueue(own);
+    try {
+      return own.outcome().join();
+    } catch (CompletionException e) {
+      // As it is: a failure that is final must stay so.
+      throw e.getCause() instanceof SeqshardException failure ? failure : e;
+    }
+  }
+
+  private synchronized void enqueue(Waiting change) {
+    if (waiting.size() >= BuildTurns.MOST_WAITING) {
+      throw BuildTurns.tooManyWaiting();
+    }
+    waiting.add(change);
+    if (!building) {
+      building = true;
+      Thread.ofPlatform().daemon().name("coordinator").start(this::buildAll);
+    }
+  }
+
+  private void buildAll() {
+    while (goesOn()) {
+      List<Waiting> members = List.of();
+      try {
+        BuildTurns.Turn turn = turns.take();
+        members = takeThoseThatGoTogether();
+        new Batch(catalog, builds, turn, members).run();
+      } catch (RuntimeException | Error e) {
+        (members.isEmpty() ? takeThoseThatGoTogether() : members)
+            .forEach(member -> member.outcome().completeExceptionally(e));
+      }
+    }
+  }
+
+  private synchronized boolean goesOn() {
+    building = !waiting.isEmpty();
+    return building;
+  }
+
+  /**
+   * The first that waits, and those after it up to one that names a sample again or is too much.
+   */
+  private synchronized List<Waiting> takeThoseThatGoTogether() {
+    List<Waiting> taken = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    int uploads = 0;
+    int bytes = 0;
+    while (!waiting.isEmpty() && taken.size() < MOST_CHANGES) {
+      Change next = waiting.getFirst().owner().change();
+      boolean apart = Collections.disjoint(names, next.names());
+      names.addAll(next.names());
+      uploads += next.uploads().size();
+      bytes += waiting.getFirst().bytes();
+      boolean fits = names.size() <= MOST_SAMPLES && uploads <= MOST_UPLOADS && bytes <= MOST_BYTES;
+      if (!taken.isEmpty() && !(apart && fits)) {
+        break;
+      }
+      taken.add(waiting.removeFirst());
+    }
+    return taken;
+  }
+}

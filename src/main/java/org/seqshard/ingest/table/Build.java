@@ -1,0 +1,152 @@
+package org.seqshard.ingest.table;
+
+import com.google.common.base.Suppliers;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.seqshard.cluster.replica.Assigner;
+import org.seqshard.wire.Bound;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.Stage;
+import org.seqshard.wire.Staged;
+
+/**
+ * One try at making and copying the files of a new version: any stages, and then {@link #finish}.
+ * It goes round single faults. If it throws, the next try takes up all tasks that still have a
+ * node. Not thread-safe.
+ */
+public final class Build {
+  /** How soon a node that has gone down is noticed. A failed order is noticed at once. */
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
+  private final World world;
+  private final boolean anew;
+  private final Map<Long, Set<String>> recalled;
+  private final Lanes builders;
+  private final Copying copying;
+  private final Map<Range, Row> rows = new LinkedHashMap<>();
+
+  /** The rows that the copying has been through and found done, since the crew last changed. */
+  private final Set<Row> copied = new HashSet<>();
+
+  private final Supplier<Assigner> assigner;
+  private Crew crew;
+  private long lookedNanos;
+
+  /** Stands for all that the stages so far have made. */
+  private long history;
+
+  /**
+   * @param work the id under which nodes keep what they make
+   * @param anew whether the ranges get all their files from this build
+   * @param recalled by key, the nodes that have tasks of an earlier try
+   */
+  public Build(World world, long work, boolean anew, Map<Long, Set<String>> recalled) {
+    this.world = world;
+    this.anew = anew;
+    this.recalled = recalled;
+    this.builders = new Lanes(world, work);
+    this.copying = new Copying(world, work);
+    this.crew = new Crew(world);
+    this.lookedNanos = world.nanos();
+    this.assigner = Suppliers.memoize(() -> new Assigner(crew.placement));
+  }
+
+  /** New ranges between neighbouring bounds, with the nodes that are to hold them as replicas. */
+  public List<Range> place(Range.Builder like, List<Bound> bounds) {
+    List<Range> ranges = new ArrayList<>();
+    for (int i = 1; i < bounds.size(); i++) {
+      ranges.add(like.setLow(bounds.get(i - 1)).setHigh(bounds.get(i)).build());
+    }
+    return assigner.get().place(ranges);
+  }
+
+  /**
+   * Runs a task for each range, and returns their results in order once two nodes have each. A task
+   * sees what earlier stages made for its range. Copies to the other replicas go on meanwhile.
+   */
+  public List<Made> run(String step, List<Range> ranges, Stage stage) {
+    long stageKey = hash(history, withoutNodes(stage).toByteArray());
+    Map<Row, Long> keys = new LinkedHashMap<>();
+    for (Range range : ranges) {
+      Range bare = range.toBuilder().clearFiles().clearReplicas().clearGroup().build();
+      Row row = rows.computeIfAbsent(bare, _ -> new Row(range, anew || range.getId() == 0));
+      keys.put(row, hash(stageKey, bare.toByteArray()) | 1);
+    }
+    var making = new Making(world, builders, copying, stage, keys, recalled);
+    for (int kept; (kept = making.step(crew)) < keys.size(); await()) {
+      world.report(step, kept, keys.size());
+      copy(row -> !making.isWorkingOn(row));
+    }
+    copied.clear();
+    List<Made> made = making.results();
+    made.forEach(
+        one ->
+            history =
+                hash(history, one.result().toBuilder().clearPullMillis().build().toByteArray()));
+    return made;
+  }
+
+  /** Returns the commit's changes to ranges, once all their copies are made. */
+  public CommitVersion finish() {
+    while (true) {
+      if (copy(_ -> true)) {
+        // Once more with the newest state, which the commit must fit.
+        look();
+        if (copy(_ -> true)) {
+          var commit = CommitVersion.newBuilder();
+          rows.values().forEach(row -> row.addTo(commit, crew));
+          return commit.build();
+        }
+      }
+      world.report("copies", copied.size(), rows.size());
+      await();
+    }
+  }
+
+  private boolean copy(Predicate<Row> ready) {
+    for (Row row : rows.values()) {
+      if (!copied.contains(row) && ready.test(row)) {
+        switch (copying.finish(row, crew)) {
+          case DONE -> copied.add(row);
+          case UNDER_WAY -> {}
+          case HOPELESS -> throw Objects.requireNonNullElseGet(row.output.failure, crew::tooFew);
+        }
+      }
+    }
+    return copied.size() == rows.size();
+  }
+
+  private void await() {
+    world.await(LOOK_EVERY);
+    if (world.nanos() - lookedNanos >= LOOK_EVERY.toNanos()) {
+      look();
+    }
+  }
+
+  private void look() {
+    crew = new Crew(world);
+    lookedNanos = world.nanos();
+    copied.clear();
+  }
+
+  /** Where its inputs lie has no effect on what a task makes. */
+  private static Stage withoutNodes(Stage stage) {
+    var bare = stage.toBuilder();
+    bare.getStagedBuilderList().forEach(Staged.Builder::clearNodes);
+    return bare.build();
+  }
+
+  private static long hash(long seed, byte[] bytes) {
+    return Hashing.murmur3_128().newHasher().putLong(seed).putBytes(bytes).hash().asLong();
+  }
+}

@@ -1,0 +1,253 @@
+package org.seqshard.ingest.table;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.Order;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.Stage;
+import org.seqshard.wire.Staged;
+import org.seqshard.wire.TaskResult;
+
+/**
+ * Runs one stage's tasks. A task is in one of these states:
+ *
+ * <pre>
+ * waiting   to running   when one of its range's nodes has a free thread
+ * running   to waiting   when its builder fails or goes down; a late answer still counts
+ *           to running   on another node too, if it takes far longer than the others
+ *           to made      at the first answer
+ * made      to waiting   when its builder goes down, or no other node can fetch from it
+ *           to kept      once two nodes have its files
+ * </pre>
+ */
+final class Making {
+  private static final int LATE_TIMES_MEAN = 3;
+  private static final Duration SLACK = Duration.ofSeconds(2);
+
+  private final World world;
+  private final Lanes lanes;
+  private final Copying copying;
+  private final Stage stage;
+  private final long stageKey;
+  private final Map<Long, Set<String>> recalled;
+  private final Map<Row, Task> tasks = new LinkedHashMap<>();
+
+  /** These have the stage, which can be hundreds of kilobytes, so their orders only name it. */
+  private final Set<Holder> told = new HashSet<>();
+
+  private long timedTasks;
+  private long timedNanos;
+
+  private static final class Task {
+    final Row row;
+    final long key;
+    final Output before;
+    final Set<Holder> running = new HashSet<>();
+    final Set<Holder> failed = new HashSet<>();
+    long startedNanos;
+    @Nullable TaskResult result;
+    @Nullable Holder builder;
+    @Nullable SeqshardException failure;
+    boolean kept;
+
+    Task(Row row, long key) {
+      this.row = row;
+      this.key = key;
+      this.before = row.output;
+    }
+  }
+
+  /**
+   * @param keys equal for two tasks only if either's result serves for the other
+   * @param recalled by key, the nodes that an earlier try gave the task to
+   */
+  Making(
+      World world,
+      Lanes lanes,
+      Copying copying,
+      Stage stage,
+      Map<Row, Long> keys,
+      Map<Long, Set<String>> recalled) {
+    this.world = world;
+    this.lanes = lanes;
+    this.copying = copying;
+    this.stage = stage;
+    this.stageKey = Hashing.farmHashFingerprint64().hashBytes(stage.toByteArray()).asLong();
+    this.recalled = recalled;
+    keys.forEach((row, key) -> tasks.put(row, new Task(row, key)));
+  }
+
+  /** Sends the orders that are due, and returns how many tasks are kept. */
+  int step(Crew crew) {
+    List<Task> waiting = new ArrayList<>();
+    List<Task> late = new ArrayList<>();
+    for (Task task : tasks.values()) {
+      if (task.result != null && !task.kept) {
+        keep(task, crew);
+      }
+      if (task.result == null && task.running.stream().noneMatch(crew::isLive)) {
+        waiting.add(task);
+      } else if (task.result == null && isLate(task)) {
+        late.add(task);
+      }
+    }
+    waiting.removeIf(task -> start(task, crew, 0));
+    // One more for each node hides its pulls. Near the end it would tie tasks to slow nodes.
+    if (waiting.size() > crew.threads()) {
+      waiting.forEach(task -> start(task, crew, 1));
+    }
+    late.forEach(task -> start(task, crew, 0));
+    return (int) tasks.values().stream().filter(task -> task.kept).count();
+  }
+
+  /** Whether the row has a task here that is not yet kept. */
+  boolean isWorkingOn(Row row) {
+    Task task = tasks.get(row);
+    return task != null && !task.kept;
+  }
+
+  private void keep(Task task, Crew crew) {
+    switch (copying.keep(task.row, crew)) {
+      case DONE -> task.kept = true;
+      case UNDER_WAY -> {}
+      case HOPELESS -> {
+        Holder builder = requireNonNull(task.builder);
+        if (crew.isLive(builder)) {
+          task.failed.add(builder);
+          task.failure = task.row.output.failure;
+        }
+        task.row.output = task.before;
+        task.result = null;
+      }
+    }
+  }
+
+  private boolean isLate(Task task) {
+    return timedTasks > 0
+        && world.nanos() - task.startedNanos
+            > LATE_TIMES_MEAN * timedNanos / timedTasks + SLACK.toNanos();
+  }
+
+  private boolean start(Task task, Crew crew, int extraOrders) {
+    for (String node : recalled.getOrDefault(task.key, Set.of())) {
+      if (crew.placement.isUp(node) && mayTry(task, crew.holder(node))) {
+        send(task, crew.holder(node), crew, false);
+        return true;
+      }
+    }
+    Optional<Holder> builder =
+        builders(task, crew).stream()
+            .filter(node -> lanes.open(node) < crew.threads(node.getNode()) + extraOrders)
+            .min(
+                Comparator.<Holder>comparingDouble(
+                        node -> (double) lanes.open(node) / crew.threads(node.getNode()))
+                    .thenComparing(Holder::getNode, crew.placement.asBuilders(task.row.range)));
+    builder.ifPresent(node -> send(task, node, crew, true));
+    return builder.isPresent();
+  }
+
+  private static boolean mayTry(Task task, Holder node) {
+    return !task.failed.contains(node) && !task.running.contains(node);
+  }
+
+  /** The nodes that need fetch the least. Throws if the task can never run. */
+  private static List<Holder> builders(Task task, Crew crew) {
+    for (List<Holder> nodes :
+        List.of(crew.live(task.before.keepers), crew.replicas(task.row.range))) {
+      List<Holder> untried = nodes.stream().filter(node -> mayTry(task, node)).toList();
+      if (!untried.isEmpty()) {
+        return untried;
+      }
+    }
+    if (task.running.stream().anyMatch(crew::isLive)) {
+      return List.of();
+    }
+    SeqshardException failure = task.failure;
+    boolean worthAStandIn =
+        task.failed.size() <= crew.now(task.row.range).getReplicasCount()
+            && (failure == null || failure.code() != ErrorCode.UPLOAD_LOST);
+    return List.of(
+        crew.standIn(task.row.range, Sets.union(task.failed, task.running))
+            .filter(_ -> worthAStandIn)
+            .orElseThrow(() -> failure == null ? crew.tooFew() : failure));
+  }
+
+  private void send(Task task, Holder node, Crew crew, boolean timed) {
+    Range range = task.row.input(crew, task.before);
+    var order = Order.newBuilder().setKey(task.key);
+    order
+        .getInputsBuilder()
+        .addAllFiles(range.getFilesList())
+        .addAllFiles(task.before.staged)
+        .addAllSources(Crew.names(crew.live(task.before.keepers)))
+        .addAllSources(Crew.names(crew.replicas(range)));
+    var make =
+        order
+            .getMakeBuilder()
+            .setStageKey(stageKey)
+            .setRange(range.toBuilder().clearReplicas())
+            .addAllStaged(task.before.staged);
+    if (!told.contains(node)) {
+      make.setStage(stage);
+    }
+    long started = world.nanos();
+    task.startedNanos = started;
+    task.running.add(node);
+    lanes.send(
+        node,
+        order,
+        0,
+        result -> {
+          told.add(node);
+          task.running.remove(node);
+          if (task.result == null) {
+            made(task, node, result);
+            timedTasks += timed ? 1 : 0;
+            timedNanos += timed ? world.nanos() - started : 0;
+          }
+        },
+        failure -> {
+          task.running.remove(node);
+          task.failed.add(node);
+          task.failure = failure;
+        });
+  }
+
+  private static void made(Task task, Holder node, TaskResult result) {
+    task.result = result;
+    task.builder = node;
+    if (task.before.key == 0 || result.getFilesCount() + result.getStagedCount() > 0) {
+      task.row.output = new Output(task.before, task.key, result, node);
+    }
+  }
+
+  /** In the order of the rows, once all are kept. */
+  List<Made> results() {
+    List<Made> results = new ArrayList<>();
+    for (Task task : tasks.values()) {
+      Output output = task.row.output;
+      // The builder first, which spreads the readers evenly.
+      List<String> nodes = Crew.names(output.keepers);
+      var staged =
+          output.staged.stream()
+              .map(file -> Staged.newBuilder().setFile(file).addAllNodes(nodes).build());
+      results.add(new Made(task.row.range, requireNonNull(task.result), staged.toList()));
+    }
+    return results;
+  }
+}

@@ -1,0 +1,83 @@
+package org.seqshard.ingest.table;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeFiles;
+import org.seqshard.wire.RangeKind;
+
+/** One range's row of the table. */
+final class Row {
+  final Range range;
+
+  /** Whether the output is all that the range is to have, and no addition. */
+  final boolean whole;
+
+  Output output = new Output();
+
+  Row(Range range, boolean whole) {
+    this.range = range;
+    this.whole = whole;
+  }
+
+  /** The range as the next task is to see it. A suffix run is made without the earlier ones. */
+  Range input(Crew crew, Output made) {
+    var input = crew.now(range).toBuilder();
+    if (range.getKind() == RangeKind.SUFFIX_RANGE || (whole && made.key != 0)) {
+      input.clearFiles();
+    }
+    return input.addAllFiles(made.files).build();
+  }
+
+  /** The holders that a commit could name now. Some may be down, and keep their place. */
+  private List<Holder> nameable(Crew crew) {
+    Range now = crew.now(range);
+    var nodes =
+        new LinkedHashSet<>(output.files.isEmpty() ? crew.replicas(range) : List.<Holder>of());
+    nodes.addAll(output.holders);
+    return nodes.stream()
+        .filter(node -> whole || now.getReplicasList().contains(node.getNode()))
+        .toList();
+  }
+
+  /** The holders that have the range's present files too, replicas or not. */
+  List<Holder> filled(Crew crew) {
+    long basis = Ranges.fingerprint(crew.now(range).getFilesList());
+    return output.holders.stream()
+        .filter(node -> output.filled.getOrDefault(node, 0L) == basis)
+        .toList();
+  }
+
+  boolean hasEnoughCopies(Crew crew) {
+    return crew.live(nameable(crew)).size() >= crew.minCopies()
+        || crew.live(filled(crew)).size() >= crew.minCopies();
+  }
+
+  /** It must have enough copies. */
+  void addTo(CommitVersion.Builder commit, Crew crew) {
+    Range now = crew.now(range);
+    List<Holder> holders = nameable(crew);
+    if (whole) {
+      commit
+          .addNewRangesBuilder()
+          .setKind(now.getKind())
+          .setSection(now.getSection())
+          .setGroup(now.getGroup())
+          .setLow(now.getLow())
+          .setHigh(now.getHigh())
+          .addAllFiles(output.files)
+          .addAllHolders(holders);
+      return;
+    }
+    var added = RangeFiles.newBuilder().setRange(now.getId()).addAllFiles(output.files);
+    if (crew.live(holders).size() < crew.minCopies()) {
+      commit.addAdditions(
+          added.addAllHolders(filled(crew)).setBasis(Ranges.fingerprint(now.getFilesList())));
+    } else if (!output.files.isEmpty()) {
+      commit.addAdditions(added.addAllHolders(holders));
+    }
+  }
+}
