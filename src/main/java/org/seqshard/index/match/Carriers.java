@@ -1,18 +1,19 @@
 package org.seqshard.index.match;
 
 import org.seqshard.index.dna.Pattern;
-import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Lanes;
 import org.seqshard.index.text.Positions;
-import org.seqshard.index.text.SpanTable;
 
-/** The lanes of one block that have a hit on one strand, and where. A scan reuses one instance. */
+/** Some lanes of one block that have a hit on one strand, and where. A scan reuses one instance. */
 final class Carriers {
-  final int[] lanes = new int[Block.MAX_LANES];
-  final int[] samples = new int[Block.MAX_LANES];
+  /** How many words of a bitmap of lanes are taken at once. */
+  static final int WORDS = 16;
+
+  final int[] lanes = new int[WORDS * Long.SIZE];
+  final int[] samples = new int[lanes.length];
 
   /** Where the motif starts, on the forward strand of the sample's contig. */
-  final long[] starts = new long[Block.MAX_LANES];
+  final long[] starts = new long[lanes.length];
 
   int size;
 
@@ -26,25 +27,33 @@ final class Carriers {
     return lanes.chromStart(lane, flipped, position + pattern.motifOffset(), pattern.motifLength());
   }
 
-  /** Takes the lanes that report a hit in an event's segment, of some that face the same way. */
-  void locate(DictionaryHit hit, BlockVisit visit, int event, long[] bitmap, boolean flipped) {
-    SpanTable table = visit.core;
+  /** Clears the lanes that do not report a hit, of some that have it. */
+  static void keepReporting(DictionaryHit hit, BlockVisit visit, long[] bitmap) {
     Lanes bins = visit.block.lanes();
-    Pattern pattern = hit.matcher.pattern();
-    long place = table.place(event, hit.offset);
-    Positions positions = table.positions();
-    int listed = visit.block.roster().list(bitmap, lanes, samples);
-    size = listed;
-    if (table.nearEdge(event)) {
-      size = 0;
-      for (int i = 0; i < listed; i++) {
-        if (reports(bins, lanes[i], positions.of(place, lanes[i]), pattern)) {
-          keep(i);
+    Positions positions = visit.block.positions();
+    for (int word = 0; word < visit.words; word++) {
+      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+        int lane = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        if (!reports(bins, lane, hit.position(positions, lane), hit.matcher.pattern())) {
+          bitmap[word] ^= 1L << lane;
         }
       }
     }
-    for (int i = 0; i < size; i++) {
-      starts[i] = start(bins, lanes[i], flipped, positions.of(place, lanes[i]), pattern);
+  }
+
+  /** Takes lanes that report a hit and face the same way, from a word of their bitmap on. */
+  void locate(DictionaryHit hit, BlockVisit visit, long[] bitmap, int firstWord, boolean flipped) {
+    Lanes bins = visit.block.lanes();
+    Positions positions = visit.block.positions();
+    Pattern pattern = hit.matcher.pattern();
+    size = 0;
+    for (int word = firstWord; word < Math.min(visit.words, firstWord + WORDS); word++) {
+      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+        int lane = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        lanes[size] = lane;
+        samples[size] = visit.block.sample(lane);
+        starts[size++] = start(bins, lane, flipped, hit.position(positions, lane), pattern);
+      }
     }
   }
 

@@ -4,8 +4,10 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.text.Edit;
+import org.seqshard.index.text.Positions;
 
-/** A place where a pattern's probe fits a dictionary, and what holds for all its carriers. */
+/** A match in a dictionary's text or an edit's, and what holds for all its carriers. */
 final class DictionaryHit {
   final Matcher matcher;
   final int offset;
@@ -17,18 +19,45 @@ final class DictionaryHit {
   Verdict onPlus = Verdict.NO;
   Verdict onMinus = Verdict.NO;
 
+  /** The edit in its window, if that moves the bases after it. */
+  private final @Nullable Edit shifting;
+
   private @Nullable String sequence;
 
-  DictionaryHit(Matcher matcher, int offset, long[] text, int mismatches) {
+  DictionaryHit(Matcher matcher, int offset, long[] text, int mismatches, @Nullable Edit shifting) {
     this.matcher = matcher;
     this.offset = offset;
     this.text = text;
     this.mismatches = mismatches;
+    this.shifting = shifting;
   }
 
   void judge(FamilyVerdicts verdicts) {
+    if (isInserted() && verdicts.readsMarks()) {
+      onPlus = verdicts.unknown();
+      onMinus = onPlus;
+      return;
+    }
     onPlus = verdicts.judge(offset, matcher.pattern(), mismatches, Strand.PLUS);
-    onMinus = verdicts.judge(offset, matcher.pattern(), mismatches, Strand.MINUS);
+    onMinus =
+        verdicts.byStrand()
+            ? verdicts.judge(offset, matcher.pattern(), mismatches, Strand.MINUS)
+            : onPlus;
+  }
+
+  /** The offset by which a block's covers know its start. */
+  int anchor() {
+    return shifting == null ? offset : shifting.anchor(offset);
+  }
+
+  /** Whether it starts in inserted letters, whose offsets are those of other starts too. */
+  private boolean isInserted() {
+    return anchor() != offset;
+  }
+
+  /** Where it starts in a lane that carries it. */
+  int position(Positions positions, int lane) {
+    return offset + positions.shift(lane, shifting == null ? offset : shifting.offset() - 1);
   }
 
   boolean isRuledOut() {

@@ -1,87 +1,149 @@
 package org.seqshard.index.match;
 
+import static org.seqshard.index.dna.Bases.WINDOW;
+
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.marks.Marks;
+import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
+import org.seqshard.index.text.Edit;
+import org.seqshard.index.text.EditTable;
+import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.TextIndex;
 
-/** Finds candidates by reading a range's dictionaries, but for the text that marks rule out. */
+/**
+ * Finds candidates by reading a range's dictionaries and edits, but for the text that marks rule
+ * out. Substitutions cost one mismatch more, and other edits a strip each.
+ *
+ * <p>An offset must be settled once however many edits lead to it. So the text is read in pages,
+ * and a pattern's candidates in a page are passed on together.
+ */
 final class DictionaryScanner {
   private static final int FLUSH_CANDIDATES = 1 << 16;
 
-  private final List<int[]> sieves;
-  private final int maxMismatches;
+  /** As many offsets as a word of marks speaks for. */
+  private static final int PAGE = Marks.WORD_BASES;
+
+  /** So many sieves are filled before any is sifted, since the last is seldom full. */
+  private static final int SIEVES = 4;
+
+  private static final int SIEVE_BYTES = 160 * StripSieve.STRIPS;
+
+  private final List<Pattern> patterns;
   private final Expander expander;
-  private final StripSieve sieve = new StripSieve();
+  private final Cancellation cancellation;
+  private final List<Strips> sieves = new ArrayList<>();
+  private int sievesInUse;
 
-  /** For each strip in the sieve, its first place as a candidate. */
-  private final long[] places = new long[StripSieve.STRIPS];
+  // The current page and the window after it: its text, and a bit for each substituted base.
+  private final long[] words = new long[PAGE / WINDOW + 1];
+  private final long[] substituted = new long[PAGE / Long.SIZE + 1];
 
-  private final long[] words = new long[Marks.WORD_BASES / Bases.WINDOW + 1];
+  private final long[] editText = new long[Edit.TEXT_WORDS];
   private final LongArrayList found = new LongArrayList();
 
-  DictionaryScanner(List<Pattern> patterns, Expander expander) {
-    this.sieves = patterns.stream().map(pattern -> StripSieve.letters(pattern.probe())).toList();
-    this.maxMismatches = patterns.isEmpty() ? 0 : patterns.getFirst().probe().maxMismatches();
+  DictionaryScanner(List<Pattern> patterns, Expander expander, Cancellation cancellation) {
+    this.patterns = patterns;
     this.expander = expander;
+    this.cancellation = cancellation;
   }
 
-  void scan(TextIndex text, Verdicts verdicts, Cancellation cancellation) {
+  void scan(TextIndex text, Verdicts verdicts) {
     for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
-      FamilyVerdicts family = verdicts.family(key);
-      if (family == null) {
+      FamilyVerdicts possible = verdicts.family(key);
+      if (possible == null) {
         continue;
       }
-      Dictionary dictionary = text.family(key).dictionary();
-      int end = Math.min(family.possibleEnd(), dictionary.length());
-      for (int start = 0; start < end; start += Marks.WORD_BASES) {
-        cancellation.check();
-        addStrips(key, dictionary, start, family.possibleCells(start));
+      FamilyText family = text.family(key);
+      Dictionary dictionary = family.dictionary();
+      List<Block> blocks = family.blocks();
+      int end = Math.min(possible.possibleEnd(), dictionary.length());
+      for (int start = 0; start < end; start += PAGE) {
+        long cells = possible.possibleCells(start);
+        if (cells != 0) {
+          addPage(key, dictionary, blocks, start, cells);
+        }
       }
     }
     sift();
     flush();
   }
 
-  /** A strip is two cells. */
-  private void addStrips(int key, Dictionary dictionary, int start, long cells) {
-    if (cells != 0) {
-      dictionary.copyWords(start / Bases.WINDOW, words);
+  private void addPage(int key, Dictionary dictionary, List<Block> blocks, int start, long cells) {
+    cancellation.check();
+    Arrays.fill(substituted, 0);
+    for (Block block : blocks) {
+      EditTable edits = block.edits();
+      for (int i = edits.first(start); i < edits.size(); i++) {
+        long entry = edits.entry(i);
+        int into = edits.offset(entry) - start;
+        if (into >= PAGE + Edit.CONTEXT) {
+          break;
+        }
+        if (!EditTable.isSubstitution(entry)) {
+          addEdit(key, dictionary, edits.edit(entry), start, cells);
+        } else if (into >= 0) {
+          substituted[into >>> 6] |= Long.MIN_VALUE >>> into;
+        }
+      }
     }
+    dictionary.copyWords(start / WINDOW, words);
+    // A strip is two cells.
     for (long strips = (cells | cells >>> 1) & Bases.LOW_BITS; strips != 0; strips &= strips - 1) {
       int word = Long.numberOfTrailingZeros(strips);
-      int offset = start + word * Bases.WINDOW;
-      if (offset >= dictionary.length()) {
-        return;
+      int offset = start + word * WINDOW;
+      if (offset < dictionary.length()) {
+        long place = Candidate.of(key, offset, 0);
+        room().addPlain(place, words, word, substituted[word / 2], substituted[word / 2 + 1]);
       }
-      places[sieve.size()] = Candidate.of(key, offset, 0);
-      sieve.add(words[word], words[word + 1], words[word + 2]);
-      if (sieve.size() == StripSieve.STRIPS) {
-        sift();
-      }
+    }
+    if (sievesInUse > SIEVES) {
+      sift();
     }
   }
 
+  /** Adds those of an edit's starts that lie in a page. */
+  private void addEdit(int key, Dictionary dictionary, Edit edit, int page, long cells) {
+    int first = edit.firstStart();
+    int from = Math.max(first, page);
+    int last = Math.min(edit.endStart(), page + PAGE) - 1;
+    if (from <= last && (cells & -1L << (from / WINDOW) & -1L >>> ~(last / WINDOW)) != 0) {
+      edit.text(dictionary.window(first), dictionary.window(edit.resume()), editText);
+      long starts = -1L >>> (from - first) & -1L << ~(last - first);
+      room().addEdited(Candidate.of(key, first, 0), editText, starts);
+    }
+  }
+
+  private Strips room() {
+    if (sievesInUse == 0 || sieves.get(sievesInUse - 1).isFull()) {
+      if (sievesInUse == sieves.size()) {
+        WorkMemory.take(SIEVE_BYTES);
+        sieves.add(new Strips());
+      }
+      sieves.get(sievesInUse++).clear();
+    }
+    return sieves.get(sievesInUse - 1);
+  }
+
   private void sift() {
-    for (int pattern = 0; pattern < sieves.size(); pattern++) {
-      long[] failed = sieve.sift(sieves.get(pattern), maxMismatches);
-      for (int strip = 0; strip < sieve.size(); strip++) {
-        for (long fits = ~failed[strip]; fits != 0; fits &= fits - 1) {
-          found.add(
-              places[strip] + Candidate.of(0, 63 - Long.numberOfTrailingZeros(fits), pattern));
-        }
+    for (int pattern = 0; pattern < patterns.size(); pattern++) {
+      cancellation.check();
+      for (int sieve = 0; sieve < sievesInUse; sieve++) {
+        sieves.get(sieve).find(patterns.get(pattern).probe(), pattern, found);
       }
       if (found.size() >= FLUSH_CANDIDATES) {
         flush();
       }
     }
-    sieve.clear();
+    sievesInUse = 0;
   }
 
   private void flush() {

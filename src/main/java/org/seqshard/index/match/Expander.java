@@ -17,8 +17,9 @@ import org.seqshard.index.text.Prefetch;
 import org.seqshard.index.text.TextIndex;
 
 /**
- * Checks candidates against marks and dictionaries, and passes on the hits. It works in waves, each
- * step for all candidates of a wave before the next, so that their cache misses overlap.
+ * Checks candidates against marks, and opens their families for the {@link Settler}. It works in
+ * waves, each step for all candidates of a wave before the next, so that their cache misses
+ * overlap.
  */
 final class Expander {
   private static final int WAVE_CANDIDATES = 256;
@@ -40,13 +41,13 @@ final class Expander {
   private final HitOutput output;
   private final Cancellation cancellation;
   private final Prefetch prefetch = new Prefetch();
-  private final CarrierLookups lookups;
+  private final Settler settler;
 
   /** The wave's candidates that the marks allow. */
   private final LongArrayList kept = new LongArrayList();
 
-  private final List<DictionaryHit> shortHits = new ArrayList<>();
-  private final List<DictionaryHit> longProbeHits = new ArrayList<>();
+  private final List<Site> sites = new ArrayList<>();
+  private final List<LongMatches.Probed> longCandidates = new ArrayList<>();
   private @Nullable TextIndex text;
 
   Expander(List<Pattern> patterns, Verdicts verdicts, HitOutput output, Cancellation cancellation) {
@@ -56,7 +57,7 @@ final class Expander {
     this.samples = verdicts.samples();
     this.output = output;
     this.cancellation = cancellation;
-    this.lookups = new CarrierLookups(output, prefetch);
+    this.settler = new Settler(output, prefetch);
   }
 
   void enter(BinRange range, TextIndex text) {
@@ -79,7 +80,7 @@ final class Expander {
         expandFamily(family);
       }
     }
-    lookups.flush();
+    settler.flush();
   }
 
   private static int waveEnd(long[] candidates, int from, int to) {
@@ -146,49 +147,29 @@ final class Expander {
   }
 
   private void expandFamily(Opened family) {
-    shortHits.clear();
-    longProbeHits.clear();
-    for (int i = family.candidates().from(); i < family.candidates().to(); i++) {
-      verify(family, kept.get(i));
-    }
-    if (shortHits.isEmpty() && longProbeHits.isEmpty()) {
-      return;
+    Marked candidates = family.candidates();
+    sites.clear();
+    longCandidates.clear();
+    for (int i = candidates.from(); i < candidates.to(); i++) {
+      int offset = Candidate.offset(kept.get(i));
+      Matcher matcher = matcher(Candidate.pattern(kept.get(i)));
+      if (offset >= family.dictionary().length()) {
+        break;
+      } else if (matcher.isLong()) {
+        longCandidates.add(new LongMatches.Probed(matcher, offset));
+      } else {
+        sites.add(new Site(matcher, offset, family.dictionary(), candidates.verdicts()));
+      }
     }
     for (Block block : family.text().blocks()) {
-      var visit = new BlockVisit(family.candidates().key(), block, samples);
-      for (DictionaryHit hit : shortHits) {
-        lookups.add(hit, visit);
+      var visit = new BlockVisit(candidates.key(), block, samples);
+      for (Site site : sites) {
+        settler.add(site, visit);
       }
-      if (!longProbeHits.isEmpty()) {
-        cancellation.check();
-        new LongMatches(family.dictionary(), visit, family.candidates().verdicts(), output)
-            .finish(longProbeHits);
+      if (!longCandidates.isEmpty()) {
+        new LongMatches(family.dictionary(), visit, candidates.verdicts(), output)
+            .finish(longCandidates, cancellation);
       }
-    }
-  }
-
-  private void verify(Opened family, long candidate) {
-    int offset = Candidate.offset(candidate);
-    if (offset >= family.dictionary().length()) {
-      return;
-    }
-    Matcher matcher = matcher(Candidate.pattern(candidate));
-    long window = family.dictionary().window(offset);
-    int mismatches =
-        matcher.isLong()
-            ? matcher.pattern().probe().mismatches(window)
-            : matcher.mismatches(0, window);
-    if (mismatches > matcher.maxMismatches()) {
-      return;
-    }
-    var hit = new DictionaryHit(matcher, offset, new long[] {window}, mismatches);
-    if (matcher.isLong()) {
-      longProbeHits.add(hit);
-      return;
-    }
-    hit.judge(family.candidates().verdicts());
-    if (!hit.isRuledOut()) {
-      shortHits.add(hit);
     }
   }
 

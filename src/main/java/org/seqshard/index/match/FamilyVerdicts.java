@@ -18,6 +18,20 @@ final class FamilyVerdicts {
     this.possibleEnd = possibleEnd;
   }
 
+  boolean readsMarks() {
+    return marks.length > 0;
+  }
+
+  /** See {@link Verdicts#byStrand}. */
+  boolean byStrand() {
+    return verdicts.byStrand();
+  }
+
+  /** See {@link Verdicts#unknown}. */
+  Verdict unknown() {
+    return verdicts.unknown();
+  }
+
   /** No row starts at this offset, or after it. */
   int possibleEnd() {
     return possibleEnd;

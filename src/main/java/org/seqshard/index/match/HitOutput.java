@@ -2,6 +2,7 @@ package org.seqshard.index.match;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
@@ -17,6 +18,9 @@ import org.seqshard.index.regions.RegionLookups;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Lanes;
 import org.seqshard.index.text.Roster;
+import org.seqshard.wire.Field;
+import org.seqshard.wire.Filter;
+import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 
 /**
@@ -38,6 +42,10 @@ final class HitOutput {
   private final @Nullable HitListing listing;
   private final Consumer<RowBatch> sink;
   private final HitRow row = new HitRow();
+  private final boolean tellsSequences;
+  private final boolean tellsMismatches;
+  private final long[] carrying = Roster.noLanes(Block.MAX_LANES);
+  private final long[] atEdge = Roster.noLanes(Block.MAX_LANES);
   private final long[] facing = Roster.noLanes(Block.MAX_LANES);
   private @Nullable RegionIndex regions;
 
@@ -48,12 +56,34 @@ final class HitOutput {
 
   private record RegionTests(RowFilter filter, @Nullable Partners partners) {}
 
-  HitOutput(Scan scan, Consumer<RowBatch> sink, Cancellation cancellation) {
+  HitOutput(Scan scan, long[] samples, Consumer<RowBatch> sink, Cancellation cancellation) {
     this.cancellation = cancellation;
     this.scan = scan;
     this.sink = sink;
-    this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, sink) : null;
+    this.tellsSequences = reads(scan, Field.SEQUENCE);
+    this.tellsMismatches = reads(scan, Field.MISMATCHES);
+    this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, samples, sink) : null;
     this.listing = HitListing.canServe(scan) ? new HitListing(scan, sink) : null;
+  }
+
+  private static boolean reads(Scan scan, Field field) {
+    for (Output output : scan.getOutputsList()) {
+      if (output.getField() == field) {
+        return true;
+      }
+    }
+    return reads(scan.getLeft().getFilter(), field);
+  }
+
+  private static boolean reads(Filter filter, Field field) {
+    return switch (filter.getConditionCase()) {
+      case ALL -> filter.getAll().getFiltersList().stream().anyMatch(part -> reads(part, field));
+      case ANY -> filter.getAny().getFiltersList().stream().anyMatch(part -> reads(part, field));
+      case NOT -> reads(filter.getNot(), field);
+      case TEXT_IN -> filter.getTextIn().getField() == field;
+      case BETWEEN -> filter.getBetween().getField() == field;
+      case TRACK_TEST, SAMPLE_IN, CONDITION_NOT_SET -> false;
+    };
   }
 
   void enter(BinRange range) {
@@ -84,29 +114,49 @@ final class HitOutput {
     return carriers;
   }
 
-  /** Whether the carriers of a short hit take more than counting. */
-  boolean needsPositions(DictionaryHit hit, boolean nearEdge) {
-    return counts == null
-        || nearEdge
-        || hit.onPlus.unsure() != null
-        || hit.onMinus.unsure() != null;
+  /** Whether other text in a hit's place, that matches with so many mismatches, gives its rows. */
+  boolean isAlike(DictionaryHit hit, int mismatches) {
+    return !tellsSequences && (!tellsMismatches || mismatches == hit.mismatches);
   }
 
-  /** Adds the selected lanes that carry a short hit, which lies in an event's segment. */
-  void addCarriers(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
-    boolean nearEdge = visit.core.nearEdge(event);
-    if (counts != null
-        && !nearEdge
-        && !counts.isByStrand()
-        && hit.onPlus == Verdict.YES
-        && hit.onMinus == Verdict.YES) {
-      visit.count(lanes, counts.of(hit, Strand.PLUS));
-    } else {
-      addByStrand(hit, visit, event, lanes);
+  /** Adds a hit of the lanes that follow the dictionary there, but for those in some sets. */
+  void addAllBut(DictionaryHit hit, BlockVisit visit, IntArrayList lacking) {
+    System.arraycopy(visit.selected(), 0, carrying, 0, visit.words);
+    for (int i = 0; i < lacking.size(); i++) {
+      visit.sets.remove(lacking.get(i), carrying);
+    }
+    if (visit.keepCore(hit.anchor(), carrying)) {
+      addCarriers(hit, visit, carrying);
     }
   }
 
-  private void addByStrand(DictionaryHit hit, BlockVisit visit, int event, long[] lanes) {
+  /** Adds a hit of the lanes in a set. */
+  void addSet(DictionaryHit hit, BlockVisit visit, int set) {
+    visit.sets.read(set, carrying);
+    if (visit.keepCore(hit.anchor(), carrying)) {
+      addCarriers(hit, visit, carrying);
+    }
+  }
+
+  /** Adds a hit of selected lanes that have it in their core. The bitmap may be changed. */
+  void addCarriers(DictionaryHit hit, BlockVisit visit, long[] lanes) {
+    if (visit.takeEdges(hit.anchor(), lanes, atEdge)) {
+      Carriers.keepReporting(hit, visit, atEdge);
+      for (int word = 0; word < visit.words; word++) {
+        lanes[word] |= atEdge[word];
+      }
+    }
+    if (counts != null
+        && !counts.isByStrand()
+        && hit.onPlus == Verdict.YES
+        && hit.onMinus == Verdict.YES) {
+      visit.count(lanes, counts.of(hit, Strand.PLUS), 1);
+    } else {
+      addByStrand(hit, visit, lanes);
+    }
+  }
+
+  private void addByStrand(DictionaryHit hit, BlockVisit visit, long[] lanes) {
     for (int side = 0; side < 2; side++) {
       boolean flipped = side == 1;
       Strand strand = hit.strand(flipped);
@@ -115,16 +165,24 @@ final class HitOutput {
         continue;
       }
       long[] passing = verdict == Verdict.YES ? facing : visit.among(facing, verdict.passing());
-      if (counts != null && !visit.core.nearEdge(event)) {
-        visit.count(passing, counts.of(hit, strand));
+      if (counts != null) {
+        visit.count(passing, counts.of(hit, strand), 1);
       } else {
-        carriers().locate(hit, visit, event, passing, flipped);
-        addLocated(hit, strand, visit, carriers(), false);
+        locate(hit, visit, passing, flipped, false);
       }
       long[] unsure = verdict.unsure();
       if (unsure != null) {
-        carriers().locate(hit, visit, event, visit.among(facing, unsure), flipped);
-        addLocated(hit, strand, visit, carriers(), true);
+        locate(hit, visit, visit.among(facing, unsure), flipped, true);
+      }
+    }
+  }
+
+  private void locate(
+      DictionaryHit hit, BlockVisit visit, long[] lanes, boolean flipped, boolean tests) {
+    for (int word = 0; word < visit.words; word += Carriers.WORDS) {
+      carriers().locate(hit, visit, lanes, word, flipped);
+      if (carriers().size > 0) {
+        addLocated(hit, hit.strand(flipped), visit, carriers(), tests);
       }
     }
   }

@@ -30,14 +30,15 @@ public final class MatchScan {
       Cancellation cancellation,
       Consumer<RowBatch> sink) {
     var verdicts = new Verdicts(scan);
-    var output = new HitOutput(scan, sink, cancellation);
+    var output = new HitOutput(scan, verdicts.samples(), sink, cancellation);
     var expander = new Expander(patterns, verdicts, output, cancellation);
-    var scanner = candidates == null ? new DictionaryScanner(patterns, expander) : null;
+    var scanner =
+        candidates == null ? new DictionaryScanner(patterns, expander, cancellation) : null;
     for (BinRange range : ranges) {
       TextIndex text = range.text();
       expander.enter(range, text);
       if (scanner != null) {
-        scanner.scan(text, verdicts, cancellation);
+        scanner.scan(text, verdicts);
       } else if (candidates != null) {
         expander.expand(
             candidates,

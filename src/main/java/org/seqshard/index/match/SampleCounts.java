@@ -40,6 +40,7 @@ final class SampleCounts {
 
   private final List<Field> outputs = new ArrayList<>();
   private final int measures;
+  private final long[] selected;
   private final int sampleWords;
   private final Consumer<RowBatch> sink;
   private final @Nullable Tally[] byGroup;
@@ -57,10 +58,11 @@ final class SampleCounts {
     return can;
   }
 
-  SampleCounts(Scan scan, Consumer<RowBatch> sink) {
+  SampleCounts(Scan scan, long[] samples, Consumer<RowBatch> sink) {
     scan.getOutputsList().forEach(output -> outputs.add(output.getField()));
     this.measures = scan.getMeasuresCount();
-    this.sampleWords = Math.ceilDiv(scan.getSamples().size(), Long.BYTES);
+    this.selected = samples;
+    this.sampleWords = samples.length;
     this.sink = sink;
     var source = scan.getLeft().getMatches();
     this.motifs = outputs.contains(Field.MOTIF) ? source.getMotifsCount() : 1;
@@ -84,7 +86,7 @@ final class SampleCounts {
       if ((long) used.size() * sampleWords * Long.SIZE > MAX_COUNTERS) {
         flush();
       }
-      counts = new Tally(sampleWords);
+      counts = new Tally(selected);
       byGroup[group] = counts;
       used.add(group);
       if (used.size() > mostUsed) {
@@ -106,7 +108,7 @@ final class SampleCounts {
   private void send(int[] groups) {
     int most = 0;
     for (int group : groups) {
-      most += requireNonNull(byGroup[group]).samples();
+      most += requireNonNull(byGroup[group]).mostSamples();
     }
     long[] samples = new long[most];
     long[] totals = new long[most];

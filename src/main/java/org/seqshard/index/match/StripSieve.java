@@ -1,7 +1,6 @@
 package org.seqshard.index.match;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Probe;
 
@@ -32,19 +31,29 @@ final class StripSieve {
    * The letters to test, each as its set and its place. With 2k + 8 plain ones, some 1 in 30,000
    * random places has no more than k mismatches, and the rest of the probe is not worth testing.
    */
-  static int[] letters(Probe probe) {
-    int enough = 2 * probe.maxMismatches() + 8;
-    int[] all =
-        IntStream.range(0, probe.length())
-            .filter(place -> probe.set(place) != ANY_BASE)
-            .map(place -> probe.set(place) << SET_SHIFT | place)
-            .toArray();
-    int[] plain = Arrays.stream(all).filter(l -> Integer.bitCount(l >>> SET_SHIFT) == 1).toArray();
-    if (plain.length < enough) {
-      return all;
+  static int[] letters(Probe probe, int maxMismatches) {
+    int enough = 2 * maxMismatches + 8;
+    int[] all = new int[probe.length()];
+    int[] plain = new int[probe.length()];
+    int letters = 0;
+    int plainLetters = 0;
+    for (int place = 0; place < probe.length(); place++) {
+      int set = probe.set(place);
+      if (set != ANY_BASE) {
+        all[letters++] = set << SET_SHIFT | place;
+      }
+      if (Integer.bitCount(set) == 1) {
+        plain[plainLetters++] = set << SET_SHIFT | place;
+      }
+    }
+    if (plainLetters < enough) {
+      return Arrays.copyOf(all, letters);
     }
     // Letters from all over the probe are fooled less by a repeat that shares a part of it.
-    return IntStream.range(0, enough).map(i -> plain[i * plain.length / enough]).toArray();
+    for (int i = 0; i < enough; i++) {
+      all[i] = plain[i * plainLetters / enough];
+    }
+    return Arrays.copyOf(all, enough);
   }
 
   int size() {

@@ -3,48 +3,67 @@ package org.seqshard.index.match;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts by sample id, added to 64 samples at a time. Each sample has a byte of a word, so eight
- * additions count a hit in any of the 64, without a branch. Full bytes spill into longs.
+ * Counts by sample id, added to 64 samples at a time. A count is one number for its word of ids,
+ * plus a byte of its own, so eight additions count a hit in any of the 64, without a branch. Full
+ * bytes spill into longs.
  */
 final class Tally {
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final int MOST_IN_A_BYTE = 255;
 
+  private final long[] selected;
+
+  /** For each word of ids, what all of them have. */
+  private final long[] shared;
+
   /** For each word of ids, eight words of which the nth counts bit n of each of its bytes. */
   private final long[] bytes;
 
   private final int[] additions;
-  private final long[] counted;
   private long @Nullable [] spilled;
 
-  /** For sample ids that fit in a bitmap of so many words. */
-  Tally(int words) {
-    bytes = new long[words * Byte.SIZE];
-    additions = new int[words];
-    counted = new long[words];
+  /** Takes counts of any sample, but lists only those in this bitmap of ids. */
+  Tally(long[] selected) {
+    this.selected = selected;
+    shared = new long[selected.length];
+    bytes = new long[selected.length * Byte.SIZE];
+    additions = new int[selected.length];
   }
 
-  /** Adds one for each sample in a word of a bitmap of ids. */
-  void add(int word, long samples) {
-    for (int bit = 0; bit < Byte.SIZE; bit++) {
-      bytes[word * Byte.SIZE + bit] += samples >>> bit & LOW_BITS;
+  /** Adds a number from -255 to 255 for each sample in a word of a bitmap of ids. */
+  void add(int word, long samples, int times) {
+    if (word >= shared.length) {
+      return;
     }
-    counted[word] |= samples;
-    if (++additions[word] == MOST_IN_A_BYTE) {
-      spill(word);
+    if (samples == -1) {
+      shared[word] += times;
+    } else if (times > 0) {
+      addBytes(word, samples, times);
+    } else {
+      shared[word] += times;
+      addBytes(word, ~samples, -times);
     }
   }
 
   void add(int sample) {
-    add(sample >>> 6, 1L << sample);
+    add(sample >>> 6, 1L << sample, 1);
+  }
+
+  private void addBytes(int word, long samples, int times) {
+    if (additions[word] + times > MOST_IN_A_BYTE) {
+      spill(word);
+    }
+    additions[word] += times;
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      bytes[word * Byte.SIZE + bit] += (samples >>> bit & LOW_BITS) * times;
+    }
   }
 
   private void spill(int word) {
     if (spilled == null) {
-      spilled = new long[counted.length * Long.SIZE];
+      spilled = new long[shared.length * Long.SIZE];
     }
-    for (long rest = counted[word]; rest != 0; rest &= rest - 1) {
-      int sample = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+    for (int sample = word * Long.SIZE; sample < (word + 1) * Long.SIZE; sample++) {
       spilled[sample] += recent(sample);
     }
     for (int bit = 0; bit < Byte.SIZE; bit++) {
@@ -57,23 +76,29 @@ final class Tally {
     return bytes[(sample >>> 6) * Byte.SIZE + (sample & 7)] >>> (sample & 56) & MOST_IN_A_BYTE;
   }
 
-  /** How many samples have a count above 0. */
-  int samples() {
+  /** The selected samples of a word that may have a count. */
+  private long counted(int word) {
+    return shared[word] != 0 || additions[word] != 0 ? selected[word] : 0;
+  }
+
+  /** At least as many as {@link #list} gives. */
+  int mostSamples() {
     int samples = 0;
-    for (long word : counted) {
-      samples += Long.bitCount(word);
+    for (int word = 0; word < shared.length; word++) {
+      samples += Long.bitCount(counted(word));
     }
     return samples;
   }
 
-  /** Writes those samples and their counts from a row on, and returns the row after them. */
+  /** Writes the samples with a count, and it, from a row on, and returns the row after them. */
   int list(long[] samples, long[] counts, int firstRow) {
     int row = firstRow;
-    for (int word = 0; word < counted.length; word++) {
-      for (long rest = counted[word]; rest != 0; rest &= rest - 1) {
+    for (int word = 0; word < shared.length; word++) {
+      for (long rest = counted(word); rest != 0; rest &= rest - 1) {
         int sample = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
         samples[row] = sample;
-        counts[row++] = recent(sample) + (spilled == null ? 0 : spilled[sample]);
+        counts[row] = shared[word] + recent(sample) + (spilled == null ? 0 : spilled[sample]);
+        row += Long.signum(counts[row]);
       }
     }
     return row;

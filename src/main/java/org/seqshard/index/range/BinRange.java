@@ -9,6 +9,7 @@ import org.seqshard.index.bins.Spellings;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.regions.RegionIndex;
+import org.seqshard.index.released.ReleasedBlock;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
@@ -62,6 +63,12 @@ public record BinRange(
   public void texts(int key, BitSet samples, ObjIntConsumer<BinText> sink) {
     FamilyText family = text().family(key);
     Dictionary dictionary = family.dictionary();
+    if (!family.releasedBlocks().isEmpty()) {
+      family
+          .releasedBlocks()
+          .forEach(b -> new ReleasedBlock(key, b, dictionary).texts(samples, sink));
+      return;
+    }
     for (Block block : family.blocks()) {
       block.decode(lane -> samples.get(block.sample(lane))).stream()
           .sorted(Comparator.comparingInt(TiledBin::sample))

@@ -48,7 +48,8 @@ public final class SuffixRuns {
     var run = new Run(file);
     var behind = new RunCursor(run, 0, run.entries());
     for (var ahead = new RunCursor(run, 0, run.entries()); ahead.advance(); behind.advance()) {
-      if (!behind.precedes(ahead)) {
+      // A variant can repeat an entry of the text that it replaces.
+      if (ahead.precedes(behind)) {
         return false;
       }
     }

@@ -16,6 +16,10 @@ final class Bits {
     words[bit >>> 6] ^= 1L << bit;
   }
 
+  static void clear(long[] words, int bit) {
+    words[bit >>> 6] &= ~(1L << bit);
+  }
+
   /** Flips the bits from one up to, not including, another. */
   static void flip(long[] words, int from, int to) {
     if (from < to) {

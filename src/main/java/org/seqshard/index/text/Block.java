@@ -1,48 +1,48 @@
 package org.seqshard.index.text;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.index.dna.Bin;
 
 /** Some bins of one family, one to a lane, as {@link BlockWriter} wrote them. Not thread-safe. */
 public final class Block {
-  public static final int MAX_LANES = 1024;
+  public static final int MAX_LANES = 1 << 14;
 
-  static final String LABEL = "block";
+  static final String LABEL = "bins";
 
-  private static final int CORE_COLUMN = Roster.COLUMNS;
-  private static final int FLANK_COLUMN = CORE_COLUMN + SpanTable.COLUMNS;
-  private static final int LANE_COLUMN = FLANK_COLUMN + SpanTable.COLUMNS;
+  private static final int SETS_COLUMN = Roster.COLUMNS;
+  private static final int EDITS_COLUMN = SETS_COLUMN + 1;
+  private static final int CORE_COLUMN = EDITS_COLUMN + EditTable.COLUMNS;
+  private static final int EDGES_COLUMN = CORE_COLUMN + Cover.COLUMNS;
+  private static final int POSITIONS_COLUMN = EDGES_COLUMN + Cover.COLUMNS;
+  private static final int LANES_COLUMN = POSITIONS_COLUMN + Positions.COLUMNS;
 
   private final int key;
   private final Part part;
-  private final Packed stripWords;
-  private final Packed stripMembers;
-  private @Nullable Roster roster;
+  private final Roster roster;
+  private final LaneSets sets;
+  private final EditTable edits;
+  private @Nullable Positions positions;
   private @Nullable Lanes lanes;
 
   Block(int key, Part part) {
     this.key = key;
     this.part = part;
-    this.stripWords = part.column(0);
-    this.stripMembers = part.column(1);
+    this.roster = new Roster(part, 0);
+    this.sets = new LaneSets(part, SETS_COLUMN, roster.lanes());
+    this.edits = new EditTable(part, EDITS_COLUMN, sets);
   }
 
   static void fetchHeaders(Part part, Prefetch prefetch) {
-    part.fetchHeaders(CORE_COLUMN + SpanTable.CARRIER_COLUMNS, prefetch);
+    part.fetchHeaders(EDGES_COLUMN, prefetch);
   }
 
-  /** Asks for what {@link #lanes} and positions need first. */
+  /** Asks for what {@link #lanes} and {@link #positions} need first. */
   public void fetchAllHeaders(Prefetch prefetch) {
-    part.fetchHeaders(LANE_COLUMN + Lanes.COLUMNS, prefetch);
-  }
-
-  public void fetchRoster(Prefetch prefetch) {
-    stripWords.fetchAll(prefetch);
-    stripMembers.fetchAll(prefetch);
+    part.fetchHeaders(LANES_COLUMN + Lanes.COLUMNS, prefetch);
   }
 
   Part part() {
@@ -50,61 +50,93 @@ public final class Block {
   }
 
   public Roster roster() {
-    if (roster == null) {
-      roster = new Roster(stripWords, stripMembers);
-    }
     return roster;
   }
 
-  /** The number of lanes. */
+  /** The number of lanes, holes included. */
   public int size() {
-    return roster().lanes();
+    return roster.lanes();
+  }
+
+  /** False for a hole, which is in no set. */
+  public boolean has(int lane) {
+    return lanes().has(lane);
   }
 
   public int sample(int lane) {
-    return roster().sample(lane);
+    return roster.sample(lane);
+  }
+
+  public LaneSets sets() {
+    return sets;
+  }
+
+  public EditTable edits() {
+    return edits;
+  }
+
+  /** A new reader of the starts at which a bin may own a match of up to 32 bases. */
+  public Cover core() {
+    return new Cover(part, CORE_COLUMN, sets);
+  }
+
+  /** A new reader of those among them where only its position tells whether it does. */
+  public Cover edges() {
+    return new Cover(part, EDGES_COLUMN, sets);
+  }
+
+  public Positions positions() {
+    if (positions == null) {
+      positions = new Positions(part, POSITIONS_COLUMN);
+    }
+    return positions;
   }
 
   public Lanes lanes() {
     if (lanes == null) {
-      lanes = new Lanes(key, part, LANE_COLUMN);
+      lanes = new Lanes(key, part, LANES_COLUMN);
     }
     return lanes;
   }
 
-  /** A new reader of the starts at which a bin may own a match of up to 32 bases. */
-  public SpanTable core() {
-    return new SpanTable(part, CORE_COLUMN);
-  }
-
-  /** A new reader of all other starts. */
-  public SpanTable flanks() {
-    return new SpanTable(part, FLANK_COLUMN);
-  }
-
   /** The bins of the wanted lanes, in their order. One pass over the block serves them all. */
   public List<TiledBin> decode(IntPredicate wantedLane) {
-    @Nullable LongArrayList[] spansByLane = new LongArrayList[size()];
-    boolean any = false;
+    long[] wanted = Roster.noLanes(size());
+    int count = 0;
     for (int lane = 0; lane < size(); lane++) {
-      if (wantedLane.test(lane)) {
-        spansByLane[lane] = new LongArrayList(128);
-        any = true;
+      if (wantedLane.test(lane) && has(lane)) {
+        Bits.flip(wanted, lane);
+        count++;
       }
     }
-    if (any) {
-      core().addSpans(spansByLane);
-      flanks().addSpans(spansByLane);
-    }
-    List<TiledBin> bins = new ArrayList<>();
-    for (int lane = 0; lane < size(); lane++) {
-      LongArrayList unsorted = spansByLane[lane];
-      if (unsorted != null) {
-        long[] spans = unsorted.toArray();
-        Arrays.sort(spans);
-        bins.add(new TiledBin(sample(lane), lanes().bin(lane), lanes().gaps(lane), spans));
+    List<TiledBin> bins = new ArrayList<>(count);
+    if (count > 0) {
+      var carried = new CarriedEdits(edits, sets, wanted, size());
+      for (int lane = 0; lane < size(); lane++) {
+        if (Bits.get(wanted, lane)) {
+          bins.add(bin(lane, carried.of(lane)));
+        }
       }
     }
     return bins;
+  }
+
+  private TiledBin bin(int lane, Edit[] byOffset) {
+    Bin bin = lanes().bin(lane);
+    int[] gaps = lanes().gaps(lane);
+    long[] spans = positions().spans(lane, gaps, (int) (bin.textEnd() - bin.textStart()));
+    long[] order = new long[byOffset.length];
+    for (int i = 0; i < order.length; i++) {
+      int offset = byOffset[i].offset();
+      order[i] = (long) (offset + positions().shift(lane, offset - 1)) << Integer.SIZE | i;
+    }
+    Arrays.sort(order);
+    Edit[] byPosition = new Edit[order.length];
+    int[] places = new int[order.length];
+    for (int i = 0; i < order.length; i++) {
+      byPosition[i] = byOffset[(int) order[i]];
+      places[i] = (int) (order[i] >>> Integer.SIZE);
+    }
+    return new TiledBin(sample(lane), bin, gaps, spans, byPosition, places);
   }
 }

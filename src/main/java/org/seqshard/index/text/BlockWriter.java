@@ -1,6 +1,5 @@
 package org.seqshard.index.text;
 
-import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,59 +11,41 @@ import org.seqshard.index.dna.Bin;
  * Collects bins of one family as the lanes of a block.
  *
  * <pre>
- * samples        see {@link Roster}
- * core table     the starts at which a bin may own a match of up to 32 bases
- * flank table    all other starts; both tables as in {@link SpanTableWriter}
- * ordinals, chrom numbers, chrom lengths, starts, lengths, flipped   for each lane
- * gap ends       for each lane, where its part of the next column ends
- * gaps           pairs of start and end, as the dictionary reads the text
- * chrom names    see {@link Names}
+ * samples    see {@link Roster}
+ * sets       see {@link LaneSetWriter}
+ * edits      see {@link EditTableWriter}
+ * core       the starts at which a bin may own a match of up to 32 bases, flagged where any is in
+ * edges      those of them that lie before the bin, or within 31 bases of its end or of a gap; both
+ *            as in {@link CoverWriter}
+ * spans      see {@link Positions}
+ * holes, ordinals, chrom numbers, chrom lengths, starts, lengths, flipped   for each lane
+ * gap ends   for each lane, where its part of the next column ends
+ * gaps       pairs of start and end, as the dictionary reads the text
+ * chrom names  see {@link Names}
  * </pre>
  */
 final class BlockWriter {
-  /** Bounds the heap that a block of long and diverse bins takes to write or decode. */
-  private static final int MAX_SPANS = 1 << 18;
+  /** Bounds the heap that a block takes to write or decode, and the codes of its sets. */
+  private static final int MAX_WEIGHT = 3 << 18;
+
+  /** A span or a gap weighs as much as so many edits. */
+  private static final int SPAN_WEIGHT = 2;
 
   private static final int OVERHANG = Bases.WINDOW - 1;
 
   private final List<TiledBin> bins = new ArrayList<>();
-  private final SpanTableWriter core = new SpanTableWriter();
-  private final SpanTableWriter flanks = new SpanTableWriter();
-
-  private int spans;
+  private final EditTableWriter edits = new EditTableWriter();
+  private int weight;
 
   void add(TiledBin bin) {
     bins.add(bin);
-    spans += bin.spans.length;
+    edits.add(bin.edits);
+    weight += bin.edits.length + SPAN_WEIGHT * (bin.spans.length + bin.gaps.length);
   }
 
-  private void addLane(TiledBin bin) {
-    int[] gaps = bin.gaps;
-    int ownedStart = bin.ownedStart();
-    int ownedEnd = bin.ownedEnd();
-    int gap = 0;
-    for (long span : bin.spans) {
-      while (gap < gaps.length && gaps[gap] < Span.end(span)) {
-        gap += 2;
-      }
-      int plainEnd = Math.min(ownedEnd, gap < gaps.length ? gaps[gap] : ownedEnd) - OVERHANG;
-      plainEnd = Math.max(plainEnd, ownedStart);
-      addCut(flanks, span, 0, ownedStart - OVERHANG, false);
-      addCut(core, span, ownedStart - OVERHANG, ownedStart, true);
-      addCut(core, span, ownedStart, plainEnd, false);
-      addCut(core, span, plainEnd, ownedEnd, true);
-      addCut(flanks, span, ownedEnd, Integer.MAX_VALUE, false);
-    }
-    core.endLane();
-    flanks.endLane();
-  }
-
-  private static void addCut(SpanTableWriter table, long span, int from, int to, boolean edge) {
-    int start = Math.max(from, Span.position(span));
-    int end = Math.min(to, Span.end(span));
-    if (start < end) {
-      table.add(Span.of(start, Span.offsetAt(span, start), end - start), edge);
-    }
+  /** Each edit once. */
+  List<Edit> edits() {
+    return edits.edits();
   }
 
   boolean isEmpty() {
@@ -72,36 +53,59 @@ final class BlockWriter {
   }
 
   boolean isFull() {
-    return bins.size() >= Block.MAX_LANES || spans >= MAX_SPANS;
+    return bins.size() >= Block.MAX_LANES || weight >= MAX_WEIGHT;
   }
 
   PartWriter finish() {
     var part = new PartWriter();
-    sortBins();
-    bins.forEach(this::addLane);
-    Roster.write(bins.stream().mapToInt(TiledBin::sample).toArray(), part);
-    core.writeTo(part);
-    flanks.writeTo(part);
-    writeBins(part);
+    int[] binOfLane = Roster.write(bins.stream().mapToInt(TiledBin::sample).toArray(), part);
+    var sets = new LaneSetWriter(binOfLane.length, part.words());
+    edits.write(binOfLane, sets, part);
+    var core = new CoverWriter();
+    var edges = new CoverWriter();
+    for (int lane = 0; lane < binOfLane.length; lane++) {
+      if (binOfLane[lane] >= 0) {
+        addLane(lane, bins.get(binOfLane[lane]), core, edges);
+      }
+    }
+    core.write(binOfLane.length, sets, part);
+    edges.write(binOfLane.length, sets, part);
+    var positions = new Positions.Writer(part);
+    Arrays.stream(binOfLane).forEach(b -> positions.add(b < 0 ? new long[0] : bins.get(b).spans));
+    writeBins(binOfLane, part);
     return part;
   }
 
-  /** Puts each sample's first bin before any second one, so that a roster has few strips. */
-  private void sortBins() {
-    var binsBySample = new IntIntHashMap();
-    long[] order = new long[bins.size()];
-    for (int i = 0; i < order.length; i++) {
-      int sample = bins.get(i).sample;
-      order[i] = ((long) binsBySample.addTo(sample, 1) << 32 | sample) * Block.MAX_LANES + i;
+  private static void addLane(int lane, TiledBin bin, CoverWriter core, CoverWriter edges) {
+    TiledBin.Offsets edge =
+        (from, to) -> {
+          edges.add(lane, from, to);
+          core.flag(from, to);
+        };
+    int first = bin.ownedStart() - OVERHANG;
+    int end = bin.ownedEnd();
+    var stretches = new LongArrayList();
+    bin.anchors(first, end, (from, to) -> stretches.add((long) from << Integer.SIZE | to));
+    Arrays.sort(stretches.buffer, 0, stretches.size());
+    for (int i = 0, previousEnd = -1; i < stretches.size(); i++) {
+      int from = (int) (stretches.get(i) >>> Integer.SIZE);
+      // A cover would join the two, and a long match would seem to run through.
+      if (from == previousEnd) {
+        edge.add(from, from + 1);
+      }
+      previousEnd = (int) stretches.get(i);
+      core.add(lane, from, previousEnd);
     }
-    Arrays.sort(order);
-    List<TiledBin> unsorted = List.copyOf(bins);
-    for (int lane = 0; lane < order.length; lane++) {
-      bins.set(lane, unsorted.get((int) (order[lane] % Block.MAX_LANES)));
+    bin.anchors(first, bin.ownedStart(), edge);
+    for (int gap = 0; gap < bin.gaps.length; gap += 2) {
+      bin.anchors(Math.max(first, bin.gaps[gap] - OVERHANG), Math.min(end, bin.gaps[gap]), edge);
     }
+    bin.anchors(Math.max(first, end - OVERHANG), end, edge);
   }
 
-  private void writeBins(PartWriter part) {
+  /** A hole repeats the first bin, so that it widens no column. */
+  private void writeBins(int[] binOfLane, PartWriter part) {
+    LongArrayList holes = part.numbers();
     LongArrayList ordinals = part.numbers();
     LongArrayList chroms = part.numbers();
     LongArrayList chromLengths = part.numbers();
@@ -111,16 +115,18 @@ final class BlockWriter {
     LongArrayList gapEnds = part.numbers();
     LongArrayList gaps = part.numbers();
     var names = new Names.Writer(part);
-    for (TiledBin tiled : bins) {
+    for (int number : binOfLane) {
+      TiledBin tiled = bins.get(Math.max(0, number));
       Bin bin = tiled.bin;
+      holes.add(number < 0 ? 1 : 0);
       ordinals.add(bin.ordinal());
       chroms.add(names.number(bin.chrom()));
       chromLengths.add(bin.chromLength());
       starts.add(bin.start());
       lengths.add(bin.end() - bin.start());
       flipped.add(bin.flipped() ? 1 : 0);
-      for (int bound : tiled.gaps) {
-        gaps.add(bound);
+      for (int i = 0; number >= 0 && i < tiled.gaps.length; i++) {
+        gaps.add(tiled.gaps[i]);
       }
       gapEnds.add(gaps.size());
     }

@@ -11,8 +11,8 @@ import org.seqshard.index.dna.Candidate;
  * A family's dictionary in the heap while a build adds to it, with a table from windows to offsets.
  *
  * <p>The table holds only each piece's first window and the windows on word boundaries, so that
- * filling it costs little even for a load of one sample. A known variant is met at its piece's
- * first window, and any other shared stretch within 32 starts.
+ * filling it costs little even for a load of one sample. A known piece is met at its first window,
+ * and any other shared stretch within 32 starts.
  */
 final class GrowingDictionary {
   private static final int MAX_LENGTH = (1 << Candidate.OFFSET_BITS) - 2 * Bases.WINDOW;
@@ -54,6 +54,11 @@ final class GrowingDictionary {
     newBounds.add(length);
   }
 
+  int length() {
+    return length;
+  }
+
+  /** Whether nothing can be found yet. */
   boolean isEmpty() {
     return entries == 0;
   }

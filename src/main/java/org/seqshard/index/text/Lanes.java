@@ -5,9 +5,10 @@ import org.seqshard.index.dna.Bin;
 
 /** Where the bins of a block lie in their samples. Not thread-safe. */
 public final class Lanes {
-  static final int COLUMNS = 10;
+  static final int COLUMNS = 11;
 
   private final int key;
+  private final Packed holes;
   private final Packed ordinals;
   private final Packed chroms;
   private final Packed chromLengths;
@@ -18,21 +19,18 @@ public final class Lanes {
   private final Packed gaps;
   private final Names names;
 
-  /** For each lane that has been asked for, one more than where its position 0 lies. */
-  private final long[] origins;
-
   Lanes(int key, Part part, int firstColumn) {
     this.key = key;
-    ordinals = part.column(firstColumn);
-    chroms = part.column(firstColumn + 1);
-    chromLengths = part.column(firstColumn + 2);
-    starts = part.column(firstColumn + 3);
-    lengths = part.column(firstColumn + 4);
-    flipped = part.column(firstColumn + 5);
-    gapEnds = part.column(firstColumn + 6);
-    gaps = part.column(firstColumn + 7);
-    names = new Names(part, firstColumn + 8);
-    origins = new long[starts.size()];
+    holes = part.column(firstColumn);
+    ordinals = part.column(firstColumn + 1);
+    chroms = part.column(firstColumn + 2);
+    chromLengths = part.column(firstColumn + 3);
+    starts = part.column(firstColumn + 4);
+    lengths = part.column(firstColumn + 5);
+    flipped = part.column(firstColumn + 6);
+    gapEnds = part.column(firstColumn + 7);
+    gaps = part.column(firstColumn + 8);
+    names = new Names(part, firstColumn + 9);
   }
 
   /** Asks for what a row needs. */
@@ -43,6 +41,10 @@ public final class Lanes {
     lengths.fetchAll(prefetch);
     flipped.fetchAll(prefetch);
     names.fetch(prefetch);
+  }
+
+  boolean has(int lane) {
+    return holes.get(lane) == 0;
   }
 
   public int ordinal(int lane) {
@@ -69,10 +71,7 @@ public final class Lanes {
 
   /** The forward-strand start of the stretch of this length at a position. */
   public long chromStart(int lane, boolean isFlipped, int position, int length) {
-    if (origins[lane] == 0) {
-      origins[lane] = 1 + (isFlipped ? textEnd(lane) : textStart(lane));
-    }
-    return origins[lane] - 1 + (isFlipped ? -position - length : position);
+    return isFlipped ? textEnd(lane) - position - length : textStart(lane) + position;
   }
 
   /**

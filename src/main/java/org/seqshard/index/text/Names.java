@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Strings by number, in two columns of a part: where each ends, and their UTF-8. Not thread-safe.
  */
-final class Names {
+public final class Names {
   private final Packed ends;
   private final Packed bytes;
   private final @Nullable String[] decoded;
 
-  Names(Part part, int firstColumn) {
+  public Names(Part part, int firstColumn) {
     ends = part.column(firstColumn);
     bytes = part.column(firstColumn + 1);
     decoded = new String[ends.size()];
@@ -35,7 +35,7 @@ final class Names {
     bytes.fetchAll(prefetch);
   }
 
-  String get(int number) {
+  public String get(int number) {
     String name = decoded[number];
     if (name == null) {
       int from = ends.listStart(number);

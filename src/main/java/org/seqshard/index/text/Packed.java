@@ -9,7 +9,7 @@ import org.seqshard.index.store.BitPacking;
  * One column of a {@link Part}: numbers of a fixed width in bits, read in place. No method returns
  * a number that the part has not checked.
  */
-final class Packed {
+public final class Packed {
   /** Of a longer stretch, a reader is unlikely to need most, and would pay to have it checked. */
   private static final int MOST_BITS_FETCHED = 1024 * Byte.SIZE;
 
@@ -37,7 +37,7 @@ final class Packed {
     this.highestChecked = bits == 0 ? Long.MAX_VALUE : -1;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
@@ -46,16 +46,16 @@ final class Packed {
     return bits == 0;
   }
 
-  long get(int index) {
+  public long get(int index) {
     return least + BitPacking.read(body, checked(bit(index)), mask);
   }
 
-  int getInt(int index) {
+  public int getInt(int index) {
     return (int) get(index);
   }
 
   /** 64 bits of the column: an entry, if it is one of whole words. */
-  long word(int index) {
+  public long word(int index) {
     long bit = firstBit + (long) Long.SIZE * index;
     return body.get(LONG, checked(bit) >>> 3);
   }
@@ -108,12 +108,12 @@ final class Packed {
   }
 
   /** In a column that holds where each of some lists ends: where one starts. */
-  int listStart(int index) {
+  public int listStart(int index) {
     return index == 0 ? 0 : getInt(index - 1);
   }
 
   /** The last index in an ascending stretch whose number is at most the value, or from - 1. */
-  int floor(int from, int to, long value) {
+  public int floor(int from, int to, long value) {
     int below = from - 1;
     for (int left = to - below; left > 1; ) {
       int half = left >>> 1;

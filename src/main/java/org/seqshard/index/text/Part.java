@@ -13,7 +13,7 @@ import org.seqshard.index.store.StoredFile;
  * each of the file's blocks when it is first read, so it serves one request, on one thread. Here
  * those blocks are called pages, since a {@link Block} is made of bins.
  */
-final class Part {
+public final class Part {
   static final int COLUMN_HEADER_BYTES = 16;
 
   private static final int LINE_BYTES = 64;
@@ -34,14 +34,36 @@ final class Part {
     this.checkedPages = new long[(page(end) >>> 6) + 1];
   }
 
-  Packed column(int number) {
-    long header = start + (long) COLUMN_HEADER_BYTES * number;
-    check(header, header + COLUMN_HEADER_BYTES - 1);
-    MemorySegment body = file.unchecked();
-    long coding = body.get(LONG, header);
-    long extent = body.get(LONG, header + Long.BYTES);
+  public Packed column(int number) {
+    long coding = header(number, 0);
+    long extent = header(number, Long.BYTES);
     return new Packed(
-        this, body, start + (int) extent, (int) (extent >>> 32), (int) coding & 0xff, coding >> 8);
+        this,
+        body(),
+        start + (int) extent,
+        (int) (extent >>> 32),
+        (int) coding & 0xff,
+        coding >> 8);
+  }
+
+  /** The number in a column that has only one. It lies in the column's header. */
+  long constant(int column) {
+    return header(column, 0) >> 8;
+  }
+
+  /** Where in the {@link #body} a column's data starts. Its reader must {@link #check} it. */
+  long dataStart(int column) {
+    return start + (int) header(column, Long.BYTES);
+  }
+
+  private long header(int column, int at) {
+    long place = start + (long) COLUMN_HEADER_BYTES * column + at;
+    check(place, place + Long.BYTES - 1);
+    return body().get(LONG, place);
+  }
+
+  MemorySegment body() {
+    return file.unchecked();
   }
 
   void fetchHeaders(int columns, Prefetch prefetch) {

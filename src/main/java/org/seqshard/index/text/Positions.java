@@ -1,73 +1,90 @@
 package org.seqshard.index.text;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+
 /**
- * Where the lanes of a {@link SpanTable} have an offset. Each lane remembers its last shift, so
- * places cost least in ascending order. Not thread-safe.
+ * Where the lanes of a block have an offset. Spans that continue each other are stored as one, and
+ * without a length, since each ends at the next, at a gap or with the text.
+ *
+ * <pre>
+ * ends     for each lane, where its part of the next two columns ends
+ * offsets  the first offset of each span, ascending
+ * shifts   its position less its offset
+ * </pre>
  */
 public final class Positions {
-  static final int COLUMNS = 5;
+  static final int COLUMNS = 3;
 
-  // What is remembered of a lane: from which rank its shift holds, for how many, and the shift.
-  private static final int FIRST_RANK = 0;
-  private static final int RANKS = 1;
-  private static final int SHIFT = 2;
-  private static final int REMEMBERED = 3;
-
-  private final Packed usual;
-  private final Packed ranks;
-  private final Packed shiftEnds;
-  private final Packed shiftRanks;
+  private final Packed ends;
+  private final Packed offsets;
   private final Packed shifts;
-  private final int[] remembered;
 
   Positions(Part part, int firstColumn) {
-    usual = part.column(firstColumn);
-    ranks = part.column(firstColumn + 1);
-    shiftEnds = part.column(firstColumn + 2);
-    shiftRanks = part.column(firstColumn + 3);
-    shifts = part.column(firstColumn + 4);
-    remembered = new int[REMEMBERED * shiftEnds.size()];
+    ends = part.column(firstColumn);
+    offsets = part.column(firstColumn + 1);
+    shifts = part.column(firstColumn + 2);
   }
 
-  public void fetchPlace(int event, Prefetch prefetch) {
-    usual.fetch(event, prefetch);
-    ranks.fetch(event, prefetch);
-  }
-
-  public void fetchShifts(Prefetch prefetch) {
-    shiftEnds.fetchAll(prefetch);
-    shiftRanks.fetchAll(prefetch);
+  public void fetch(Prefetch prefetch) {
+    ends.fetchAll(prefetch);
+    offsets.fetchAll(prefetch);
     shifts.fetchAll(prefetch);
   }
 
-  /** The order in which lanes pass through the events' segments. */
-  public int rank(int event) {
-    return ranks.getInt(event);
+  /** A lane's position less its offset, in the last span that begins at or before an offset. */
+  public int shift(int lane, int offset) {
+    return shifts.getInt(offsets.floor(ends.listStart(lane) + 1, ends.getInt(lane), offset));
   }
 
-  /** The rank and usual position of a start so far into an event's segment, as one number. */
-  long place(int event, int intoSegment) {
-    return (long) rank(event) << Integer.SIZE
-        | Integer.toUnsignedLong(usual.getInt(event) + intoSegment);
-  }
-
-  /** Where a carrier has the offset of a {@link SpanTable#place}. */
-  public int of(long place, int lane) {
-    int rank = (int) (place >>> Integer.SIZE);
-    int at = REMEMBERED * lane;
-    if (Integer.compareUnsigned(rank - remembered[at + FIRST_RANK], remembered[at + RANKS]) >= 0) {
-      findShift(rank, lane);
+  /** The ascending {@link Span}s of a lane whose text has these gaps and this length. */
+  long[] spans(int lane, int[] gaps, int length) {
+    int first = ends.listStart(lane);
+    long[] starts = new long[ends.getInt(lane) - first];
+    for (int i = 0; i < starts.length; i++) {
+      int offset = offsets.getInt(first + i);
+      starts[i] = Span.of(offset + shifts.getInt(first + i), offset, 0);
     }
-    return (int) place + remembered[at + SHIFT];
+    Arrays.sort(starts);
+    var spans = new LongArrayList(starts.length + length / Span.MAX_LENGTH);
+    for (int i = 0, gap = 0; i < starts.length; i++) {
+      int position = Span.position(starts[i]);
+      while (gap < gaps.length && gaps[gap] <= position) {
+        gap += 2;
+      }
+      int end = i + 1 < starts.length ? Span.position(starts[i + 1]) : length;
+      end = gap < gaps.length ? Math.min(end, gaps[gap]) : end;
+      Span.add(spans, position, Span.offset(starts[i]), end - position);
+    }
+    return spans.toArray();
   }
 
-  private void findShift(int rank, int lane) {
-    int end = shiftEnds.getInt(lane);
-    int shift = shiftRanks.floor(shiftEnds.listStart(lane) + 1, end, rank);
-    int nextRank = shift + 1 < end ? shiftRanks.getInt(shift + 1) : Integer.MAX_VALUE;
-    int at = REMEMBERED * lane;
-    remembered[at + FIRST_RANK] = rank;
-    remembered[at + RANKS] = nextRank - rank;
-    remembered[at + SHIFT] = shifts.getInt(shift);
+  /** Takes the lanes in order. */
+  static final class Writer {
+    private final LongArrayList ends;
+    private final LongArrayList offsets;
+    private final LongArrayList shifts;
+
+    Writer(PartWriter part) {
+      ends = part.numbers();
+      offsets = part.numbers();
+      shifts = part.numbers();
+    }
+
+    void add(long[] spans) {
+      int first = offsets.size();
+      for (int i = 0; i < spans.length; i++) {
+        if (i == 0 || !Span.continues(spans[i - 1], spans[i])) {
+          offsets.add((long) Span.offset(spans[i]) << Integer.SIZE | Span.position(spans[i]));
+        }
+      }
+      Arrays.sort(offsets.buffer, first, offsets.size());
+      for (int i = first; i < offsets.size(); i++) {
+        int position = (int) offsets.buffer[i];
+        offsets.buffer[i] >>>= Integer.SIZE;
+        shifts.add(position - offsets.buffer[i]);
+      }
+      ends.add(offsets.size());
+    }
   }
 }

@@ -1,111 +1,121 @@
 package org.seqshard.index.text;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 
 /**
- * The samples of a block's lanes. A strip is a run of lanes whose samples ascend within one word of
- * a bitmap of sample ids. One instruction turns a strip's lanes into samples or back, so neither
- * selecting nor counting has to visit lanes one by one.
+ * The samples of a block's lanes. The first lanes are <i>direct</i>: they stand for consecutive
+ * sample ids, so a shift turns a word of them into samples or back, and neither selecting nor
+ * counting has to visit them one by one. The lane of an id that has no bin here is a hole.
  *
  * <pre>
- * words    for each strip, its sample ids divided by 64
- * members  for each strip, that word of the bitmap of its samples
+ * direct  one number: the first lane's sample, and in its low 16 bits how many lanes are direct
+ * listed  the sample of each other lane
  * </pre>
  */
 public final class Roster {
   static final int COLUMNS = 2;
 
-  private final int[] words;
-  private final long[] members;
-  private final int[] firstLanes;
+  /** With fewer bins than one for so many ids, no lanes are direct. */
+  private static final int MOST_IDS_A_BIN = 3;
 
-  Roster(Packed words, Packed members) {
-    this.words = new int[words.size()];
-    this.members = new long[words.size()];
-    this.firstLanes = new int[words.size() + 1];
-    for (int strip = 0; strip < words.size(); strip++) {
-      this.words[strip] = words.getInt(strip);
-      this.members[strip] = members.word(strip);
-      firstLanes[strip + 1] = firstLanes[strip] + Long.bitCount(this.members[strip]);
-    }
+  /** Takes a word of a bitmap of sample ids. */
+  public interface Words {
+    void add(int word, long samples);
   }
 
-  /** The samples are those of the lanes, in order. */
-  static void write(int[] samples, PartWriter part) {
-    LongArrayList words = part.numbers();
-    LongArrayList members = part.words();
-    for (int lane = 0; lane < samples.length; lane++) {
-      int sample = samples[lane];
-      if (lane == 0 || sample <= samples[lane - 1] || sample >>> 6 != samples[lane - 1] >>> 6) {
-        words.add(sample >>> 6);
-        members.add(0);
+  private final int firstSample;
+  private final int direct;
+  private final Packed listed;
+
+  Roster(Part part, int firstColumn) {
+    long coding = part.constant(firstColumn);
+    firstSample = (int) (coding >>> 16);
+    direct = (int) coding & 0xffff;
+    listed = part.column(firstColumn + 1);
+  }
+
+  /** Gives lanes to the bins of these samples, and returns each lane's bin, or -1 for a hole. */
+  static int[] write(int[] samples, PartWriter part) {
+    int[] ids = Arrays.stream(samples).sorted().toArray();
+    int distinct = 1;
+    for (int i = 1; i < ids.length; i++) {
+      distinct += ids[i] == ids[i - 1] ? 0 : 1;
+    }
+    int direct = ids[ids.length - 1] - ids[0] + 1;
+    if (direct > MOST_IDS_A_BIN * distinct || direct + ids.length - distinct > Block.MAX_LANES) {
+      direct = 0;
+    }
+    part.numbers().add((long) ids[0] << 16 | direct);
+    LongArrayList listed = part.numbers();
+    var binOfLane = new IntArrayList();
+    binOfLane.resize(direct);
+    Arrays.fill(binOfLane.buffer, -1);
+    for (int bin = 0; bin < samples.length; bin++) {
+      int lane = samples[bin] - ids[0];
+      if (lane < direct && binOfLane.get(lane) < 0) {
+        binOfLane.set(lane, bin);
+      } else {
+        binOfLane.add(bin);
+        listed.add(samples[bin]);
       }
-      members.buffer[members.size() - 1] |= 1L << sample;
     }
+    return binOfLane.toArray();
   }
 
-  /** An empty bitmap of lanes, with the spare word that the methods here need. */
+  /** An empty bitmap of lanes. */
   public static long[] noLanes(int lanes) {
-    return new long[Bits.words(lanes) + 1];
+    return new long[Bits.words(lanes)];
   }
 
+  /** Holes included. */
   public int lanes() {
-    return firstLanes[words.length];
-  }
-
-  public int strips() {
-    return words.length;
-  }
-
-  /** Which word of a bitmap of sample ids a strip lies in. */
-  public int word(int strip) {
-    return words[strip];
+    return direct + listed.size();
   }
 
   public int sample(int lane) {
-    int found = Arrays.binarySearch(firstLanes, lane);
-    int strip = found < 0 ? -found - 2 : found;
-    long sample = Long.expand(1L << (lane - firstLanes[strip]), members[strip]);
-    return words[strip] * Long.SIZE + Long.numberOfTrailingZeros(sample);
+    return lane < direct ? firstSample + lane : listed.getInt(lane - direct);
   }
 
-  /** The lanes of the samples in a bitmap of any length. */
+  /** The lanes, holes included, of the samples in a bitmap of any length. */
   public long[] lanesOf(long[] samples) {
     long[] lanes = noLanes(lanes());
-    for (int strip = 0; strip < words.length; strip++) {
-      if (words[strip] < samples.length) {
-        long bits = Long.compress(samples[words[strip]], members[strip]);
-        int first = firstLanes[strip];
-        lanes[first >>> 6] |= bits << first;
-        lanes[(first >>> 6) + 1] |= bits >>> 1 >>> ~first;
+    int words = Bits.words(direct);
+    for (int word = 0, at = firstSample >>> 6; word < words && at < samples.length; word++, at++) {
+      long next = at + 1 < samples.length ? samples[at + 1] : 0;
+      lanes[word] = samples[at] >>> firstSample | next << 1 << ~firstSample;
+    }
+    if (words > 0) {
+      lanes[words - 1] &= -1L >>> -direct;
+    }
+    for (int i = 0; i < listed.size(); i++) {
+      int sample = listed.getInt(i);
+      if (sample >>> 6 < samples.length && Bits.get(samples, sample)) {
+        Bits.flip(lanes, direct + i);
       }
     }
     return lanes;
   }
 
-  /** The samples of those lanes that are in a strip, as the strip's {@link #word}. */
-  public long samplesOf(long[] lanes, int strip) {
-    return Long.expand(fromStrip(lanes, strip), members[strip]);
-  }
-
-  /** Lists the lanes of a bitmap, and their samples, and returns how many there are. */
-  public int list(long[] lanes, int[] listedLanes, int[] listedSamples) {
-    int count = 0;
-    for (int strip = 0; strip < words.length; strip++) {
-      long bits = fromStrip(lanes, strip);
-      for (long ids = Long.expand(bits, members[strip]); ids != 0; ids &= ids - 1) {
-        listedLanes[count] = firstLanes[strip] + Long.numberOfTrailingZeros(bits);
-        listedSamples[count++] = words[strip] * Long.SIZE + Long.numberOfTrailingZeros(ids);
-        bits &= bits - 1;
+  /** Gives the sample of each lane in a bitmap, in words that are not empty. */
+  public void samplesOf(long[] lanes, Words sink) {
+    int words = Bits.words(direct);
+    long carried = 0;
+    for (int word = 0; word <= words; word++) {
+      long bits = word < words - 1 ? lanes[word] : word < words ? lanes[word] & -1L >>> -direct : 0;
+      long samples = bits << firstSample | carried;
+      carried = bits >>> 1 >>> ~firstSample;
+      if (samples != 0) {
+        sink.add((firstSample >>> 6) + word, samples);
       }
     }
-    return count;
-  }
-
-  /** The 64 lanes from a strip's first. */
-  private long fromStrip(long[] lanes, int strip) {
-    int first = firstLanes[strip];
-    return lanes[first >>> 6] >>> first | lanes[(first >>> 6) + 1] << 1 << ~first;
+    long mask = -1L << direct;
+    for (int word = direct >>> 6; word < Bits.words(lanes()); word++, mask = -1) {
+      for (long bits = lanes[word] & mask; bits != 0; bits &= bits - 1) {
+        int sample = sample(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+        sink.add(sample >>> 6, 1L << sample);
+      }
+    }
   }
 }

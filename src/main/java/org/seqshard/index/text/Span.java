@@ -1,5 +1,6 @@
 package org.seqshard.index.text;
 
+import com.carrotsearch.hppc.LongArrayList;
 import org.seqshard.index.dna.Candidate;
 
 /**
@@ -41,5 +42,17 @@ final class Span {
   /** The offset of the start at a position. */
   static int offsetAt(long span, int position) {
     return offset(span) + position - position(span);
+  }
+
+  /** Whether the second goes on where the first ends, in the bin and in the dictionary. */
+  static boolean continues(long first, long second) {
+    return position(second) == end(first) && offset(second) == offset(first) + length(first);
+  }
+
+  /** Adds so many starts to a list, in as many spans as they need. */
+  static void add(LongArrayList spans, int position, int offset, int starts) {
+    for (int done = 0; done < starts; done += MAX_LENGTH) {
+      spans.add(of(position + done, offset + done, Math.min(MAX_LENGTH, starts - done)));
+    }
   }
 }

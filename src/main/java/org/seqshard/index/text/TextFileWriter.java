@@ -1,6 +1,8 @@
 package org.seqshard.index.text;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -12,10 +14,13 @@ import org.seqshard.wire.FileRef;
  */
 final class TextFileWriter implements AutoCloseable {
   private final PartFileWriter file;
+  private final Consumer<List<Edit>> listener;
   private BlockWriter block = new BlockWriter();
   private int blockKey;
 
-  TextFileWriter(FileStore store) {
+  /** The listener is given the edits of each block that is made here, before it is written. */
+  TextFileWriter(FileStore store, Consumer<List<Edit>> listener) {
+    this.listener = listener;
     file = new PartFileWriter(store, FileKind.TEXT);
   }
 
@@ -44,8 +49,9 @@ final class TextFileWriter implements AutoCloseable {
     }
   }
 
-  private void endBlock() {
+  void endBlock() {
     if (!block.isEmpty()) {
+      listener.accept(block.edits());
       file.write(blockKey, Block.LABEL, 0, block.finish());
       block = new BlockWriter();
     }

@@ -16,7 +16,7 @@ public final class TextMerge {
   public static Optional<FileRef> merge(
       List<StoredFile> files, int lowKey, int highKey, IntPredicate retained, FileStore store) {
     var index = new TextIndex(files);
-    try (var out = new TextFileWriter(store)) {
+    try (var out = new TextFileWriter(store, _ -> {})) {
       for (int key = index.nextFamily(lowKey); key < highKey; key = index.nextFamily(key + 1)) {
         mergeChunks(key, index.family(key).dictionary().chunks(), out);
         mergeBlocks(key, index.family(key).blocks(), retained, out);
@@ -37,7 +37,7 @@ public final class TextMerge {
   private static void mergeBlocks(
       int key, List<Block> blocks, IntPredicate retained, TextFileWriter out) {
     for (Block block : blocks) {
-      IntPredicate kept = lane -> retained.test(block.sample(lane));
+      IntPredicate kept = lane -> !block.has(lane) || retained.test(block.sample(lane));
       boolean wideEnough = blocks.size() == 1 || block.size() > Block.MAX_LANES * 3 / 4;
       if (wideEnough && IntStream.range(0, block.size()).allMatch(kept)) {
         out.copyBlock(key, block);

@@ -1,12 +1,28 @@
 package org.seqshard.index.text;
 
+import static org.seqshard.index.dna.Bases.WINDOW;
+
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 
-/** One sample's bin as spans. Positions count from its text's start as the dictionary reads it. */
+/**
+ * One sample's bin as spans and edits. Positions count from its text's start as the dictionary
+ * reads it. An edit that {@link Edit#shifts shifts} ends its span with its last letter.
+ */
 public final class TiledBin {
+  /** Takes the offsets from one up to another. */
+  interface Offsets {
+    void add(int from, int to);
+  }
+
+  /** Is shown consecutive starts at consecutive offsets. */
+  public interface SpanVisitor {
+    void visit(int position, int offset, int starts, boolean inserted);
+  }
+
   final int sample;
   final Bin bin;
 
@@ -16,11 +32,18 @@ public final class TiledBin {
   /** Ascending {@link Span}s. */
   final long[] spans;
 
-  TiledBin(int sample, Bin bin, int[] gaps, long[] spans) {
+  final Edit[] edits;
+
+  /** Where each edit's letters start; ascending. */
+  final int[] editPositions;
+
+  TiledBin(int sample, Bin bin, int[] gaps, long[] spans, Edit[] edits, int[] editPositions) {
     this.sample = sample;
     this.bin = bin;
     this.gaps = gaps;
     this.spans = spans;
+    this.edits = edits;
+    this.editPositions = editPositions;
   }
 
   public int sample() {
@@ -29,18 +52,6 @@ public final class TiledBin {
 
   public Bin bin() {
     return bin;
-  }
-
-  /** Is shown consecutive starts at consecutive offsets. */
-  public interface SpanVisitor {
-    void visit(int position, int offset, int starts, boolean inserted);
-  }
-
-  /** In order of position. */
-  public void forEachSpan(SpanVisitor visitor) {
-    for (long span : spans) {
-      visitor.visit(Span.position(span), Span.offset(span), Span.length(span), false);
-    }
   }
 
   int length() {
@@ -57,7 +68,44 @@ public final class TiledBin {
 
   /** The 32 bases at a start, of which those past a gap or the text's end mean nothing. */
   public long window(Dictionary dictionary, int position) {
-    return dictionary.window(Span.offsetAt(spans[spanAt(position)], position));
+    int offset = Span.offsetAt(spans[spanAt(position)], position);
+    long plain = dictionary.window(offset);
+    int edit = editAt(position + Edit.CONTEXT);
+    return edit >= 0 && position < editEnd(edit)
+        ? edits[edit].window(offset, plain, dictionary)
+        : plain;
+  }
+
+  /** Gives the position of each start at an offset. Only an insertion makes more than one. */
+  public void positionsOf(int offset, IntConsumer sink) {
+    for (long span : spans) {
+      int into = offset - Span.offset(span);
+      if (into >= 0 && into < Span.length(span)) {
+        sink.accept(Span.position(span) + into);
+      }
+    }
+  }
+
+  /**
+   * Gives every start, in order of position. Those in letters that an edit adds beyond what it
+   * removes are <i>inserted</i>. The others have an offset each of their own.
+   */
+  public void forEachSpan(SpanVisitor visitor) {
+    for (long span : spans) {
+      int from = Span.position(span);
+      int end = Span.end(span);
+      int edit = editAt(end - 1);
+      int plainEnd =
+          edit >= 0 && end <= editEnd(edit)
+              ? Math.clamp(editPositions[edit] + edits[edit].removed(), from, end)
+              : end;
+      if (from < plainEnd) {
+        visitor.visit(from, Span.offset(span), plainEnd - from, false);
+      }
+      if (plainEnd < end) {
+        visitor.visit(plainEnd, Span.offsetAt(span, plainEnd), end - plainEnd, true);
+      }
+    }
   }
 
   /** The last span that begins at or before a position, or -1. */
@@ -65,21 +113,69 @@ public final class TiledBin {
     return -Arrays.binarySearch(spans, Span.of(position + 1, 0, 0)) - 2;
   }
 
+  /** The last edit that begins at or before a position, or -1. */
+  private int editAt(int position) {
+    int found = Arrays.binarySearch(editPositions, position);
+    return found < 0 ? -found - 2 : found;
+  }
+
+  private int editEnd(int edit) {
+    return editPositions[edit] + edits[edit].added();
+  }
+
+  /**
+   * Gives the {@link Edit#anchor anchors} of the starts from one position up to another, in one
+   * stretch for as long as the bin follows the dictionary. A stretch includes what edits remove.
+   */
+  void anchors(int from, int to, Offsets sink) {
+    int low = 0;
+    int high = 0;
+    for (int i = Math.max(0, spanAt(from)); i < spans.length && Span.position(spans[i]) < to; i++) {
+      int first = Math.max(from, Span.position(spans[i]));
+      int last = Math.min(to, Span.end(spans[i])) - 1;
+      if (first > last) {
+        continue;
+      }
+      if (low == high || !followsOn(i)) {
+        if (low < high) {
+          sink.add(low, high);
+        }
+        low = anchor(spans[i], first);
+      }
+      high = anchor(spans[i], last) + 1;
+    }
+    if (low < high) {
+      sink.add(low, high);
+    }
+  }
+
+  private boolean followsOn(int span) {
+    int position = Span.position(spans[span]);
+    int edit = editAt(position);
+    return Span.continues(spans[span - 1], spans[span]) || (edit >= 0 && editEnd(edit) == position);
+  }
+
+  private int anchor(long span, int position) {
+    int offset = Span.offsetAt(span, position);
+    int edit = editAt(position);
+    return edit >= 0 && position < editEnd(edit) ? edits[edit].anchor(offset) : offset;
+  }
+
   /** The text as it was loaded. */
   public BinText text(Dictionary dictionary) {
     int length = length();
     long[] bases = new long[Bases.words(length)];
     for (long span : spans) {
-      for (int at = Span.position(span); at < Span.end(span); at += Bases.WINDOW) {
-        int count = Math.min(Bases.WINDOW, Span.end(span) - at);
+      for (int at = Span.position(span); at < Span.end(span); at += WINDOW) {
         long window = dictionary.window(Span.offsetAt(span, at));
-        if (bin.flipped()) {
-          Packing.put(bases, length - at - count, Packing.reversedPrefix(window, count));
-        } else {
-          Packing.put(bases, at, Packing.prefix(window, count));
-        }
+        Packing.put(bases, at, Packing.prefix(window, Span.end(span) - at));
       }
     }
-    return new BinText(bin, bases, bin.flipped() ? Packing.mirror(gaps, length) : gaps);
+    for (int i = 0; i < edits.length; i++) {
+      if (edits[i].added() > 0) {
+        Packing.replace(bases, editPositions[i], edits[i].letters(), edits[i].added());
+      }
+    }
+    return Packing.asLoaded(bin, bases, gaps);
   }
 }

@@ -25,6 +25,8 @@ import org.seqshard.index.regions.StagedTrack;
 import org.seqshard.index.regions.TrackSlice;
 import org.seqshard.index.regions.TrackStager;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.index.text.NewText;
+import org.seqshard.index.text.TextIndex;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.TrackChoice;
@@ -33,17 +35,37 @@ import org.seqshard.wire.TrackChoice;
 final class LoadedRanges {
   record Track(String name, int sample, int generation, List<Region> regions) {}
 
-  private record Piece(int key, int offset, long[] bases, int length) {}
+  /** Text that is sought with so many mismatches more than a query allows. */
+  private record Piece(int key, int offset, long[] bases, int length, int slack) {}
+
+  private final class Pieces implements NewText {
+    @Override
+    public void piece(int key, int offset, long[] bases, int length) {
+      pieces.add(new Piece(key, offset, bases.clone(), length, slack));
+    }
+
+    @Override
+    public void variant(int key, int offset, long[] bases, int length) {
+      pieces.add(new Piece(key, offset, bases.clone(), length, 0));
+    }
+
+    @Override
+    public int slack() {
+      return slack;
+    }
+  }
 
   final Map<Integer, Genome> genomes = new TreeMap<>();
   final List<Track> tracks = new ArrayList<>();
 
   private final FileStore store;
   private final int halo;
+  private final int slack;
   private final TreeMap<Integer, List<FileRef>> filesByLowKey = new TreeMap<>();
   private final List<Piece> pieces = new ArrayList<>();
 
-  LoadedRanges(FileStore store, int halo) {
+  LoadedRanges(FileStore store, int halo, int slack) {
+    this.slack = slack;
     this.store = store;
     this.halo = halo;
     filesByLowKey.put(0, new ArrayList<>());
@@ -68,7 +90,7 @@ final class LoadedRanges {
     filesByLowKey.forEach(
         (low, files) -> {
           int high = high(low);
-          try (var builder = new BinRangeBuilder(store.open(files), store, this::addPiece)) {
+          try (var builder = new BinRangeBuilder(store.open(files), store, new Pieces())) {
             for (var bin : bins) {
               if (bin.getValue().bin().key() >= low && bin.getValue().bin().key() < high) {
                 builder.add(bin.getKey(), bin.getValue());
@@ -86,8 +108,18 @@ final class LoadedRanges {
         });
   }
 
-  private void addPiece(int key, int offset, long[] bases, int length) {
-    pieces.add(new Piece(key, offset, bases.clone(), length));
+  /** Forgets what the builds told of their text, and asks the files for it, stretch by stretch. */
+  void describe(Random random) {
+    pieces.clear();
+    for (BinRange range : open()) {
+      TextIndex text = range.text();
+      for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
+        for (int from = 0, to; from < text.family(key).dictionary().length(); from = to) {
+          to = from + 1 + random.nextInt(500);
+          text.family(key).describe(from, to, new Pieces());
+        }
+      }
+    }
   }
 
   private int high(int low) {
@@ -135,7 +167,7 @@ final class LoadedRanges {
     filesByLowKey.replaceAll(
         (_, files) ->
             BinRangeFiles.rebuild(
-                store.open(files), ids(), this::retains, holders, store, this::addPiece));
+                store.open(files), ids(), this::retains, holders, store, new Pieces()));
   }
 
   private boolean retains(String name, int sample, int generation) {
@@ -166,7 +198,7 @@ final class LoadedRanges {
     return filesByLowKey.values().stream().map(files -> BinRange.open(store.open(files))).toList();
   }
 
-  long dictionaryBases() {
+  long indexedBases() {
     return pieces.stream().mapToLong(Piece::length).sum();
   }
 
@@ -177,13 +209,15 @@ final class LoadedRanges {
       var probe = patterns.get(pattern).probe();
       for (Piece piece : pieces) {
         for (int at = 0; at + Bases.WINDOW <= piece.length; at++) {
-          if (probe.mismatches(Bases.window(piece.bases, at)) <= probe.maxMismatches()) {
+          if (probe.mismatches(Bases.window(piece.bases, at))
+              <= probe.maxMismatches() + piece.slack) {
             found.add(Candidate.of(piece.key, piece.offset + at, pattern));
           }
         }
-        found.add(
-            Candidate.of(
-                piece.key + random.nextInt(2), piece.offset + random.nextInt(200), pattern));
+        if (random.nextInt(4) == 0) {
+          int offset = piece.offset + random.nextInt(200);
+          found.add(Candidate.of(piece.key + random.nextInt(2), offset, pattern));
+        }
       }
     }
     return found.build().sorted().toArray();

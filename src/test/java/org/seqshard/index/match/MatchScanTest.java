@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
@@ -35,7 +36,7 @@ class MatchScanTest {
   @TempDir Path folder;
 
   static IntStream seeds() {
-    return IntStream.range(0, 12);
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
   }
 
   @ParameterizedTest
@@ -43,9 +44,10 @@ class MatchScanTest {
   void seekAndScanEqualBruteForceThroughBatchesMergesAndSplits(int seed) {
     var random = new Random(seed);
     int halo = List.of(0, 20, 100, 2000).get(seed % 4);
-    var loaded = new LoadedRanges(FileStore.scratch(folder), halo);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), halo, seed / 2 % 2);
     int binBases = List.of(25, 300, 2500).get(seed % 3);
     var genomes = new RandomGenomes(random, 5000, binBases, 1 + random.nextInt(RandomGenomes.KEYS));
+    genomes.setBasesAPrivateVariant(List.of(1500, 150, 40, 1500, 150).get(seed % 5));
     int ids = 0;
     for (int generation = 0; generation < 6; generation++) {
       Map<Integer, Genome> batch = new TreeMap<>();
@@ -73,45 +75,46 @@ class MatchScanTest {
         case 0, 1, 2 -> loaded.mergeSome(random);
         case 3 -> loaded.split(1 + random.nextInt(RandomGenomes.KEYS));
         case 4 -> loaded.rebuild();
-        default -> {}
+        default -> loaded.describe(random);
       }
       checkScans(loaded, new RandomScans(loaded, random, halo), 6, random);
     }
     checkTexts(loaded);
   }
 
-  @Test
-  void familyWithMoreBinsThanABlockHoldsIsAnsweredExactly() {
+  @ParameterizedTest
+  @CsvSource({"900, 400, 200, 1", "240, 160, 2, 2"})
+  void wideBlocksAreAnsweredExactly(int samples, int bases, int binBases, int blocks) {
     var random = new Random(1);
-    var loaded = new LoadedRanges(FileStore.scratch(folder), 100);
-    var genomes = new RandomGenomes(random, 400, 200, 1);
-    for (int first = 0; first < 1200; first += 400) {
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 100, 1);
+    var genomes = new RandomGenomes(random, bases, binBases, 1);
+    for (int first = 0; first < samples; first += samples / 3) {
       Map<Integer, Genome> batch = new TreeMap<>();
-      IntStream.range(first, first + 400).forEach(id -> batch.put(id, genomes.next()));
+      IntStream.range(first, first + samples / 3).forEach(id -> batch.put(id, genomes.next()));
       loaded.load(batch, List.of());
     }
     loaded.remove(7);
     loaded.split(1);
 
-    assertTrue(loaded.open().getFirst().text().family(0).blocks().size() > 1);
-    checkScans(loaded, new RandomScans(loaded, random, 100), 12, random);
+    assertEquals(blocks, loaded.open().getFirst().text().family(0).blocks().size());
+    checkScans(loaded, new RandomScans(loaded, random, 100), 8, random);
   }
 
   @Test
-  void genomeLoadedAgainAddsNextToNothingToTheDictionaries() {
-    var loaded = new LoadedRanges(FileStore.scratch(folder), 0);
+  void genomeLoadedAgainAddsNextToNothingToTheIndex() {
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0, 0);
     var genomes = new RandomGenomes(new Random(2), 60_000, 20_000, RandomGenomes.KEYS);
     Map<Integer, Genome> first = new TreeMap<>();
     IntStream.range(0, 8).forEach(id -> first.put(id, genomes.next()));
     loaded.load(first, List.of());
-    long before = loaded.dictionaryBases();
+    long before = loaded.indexedBases();
 
     Map<Integer, Genome> again = new TreeMap<>();
     first.forEach((id, genome) -> again.put(id + first.size(), genome));
     loaded.load(again, List.of());
 
     assertTrue(before < 5 * 60_000, "eight related genomes took " + before);
-    long added = loaded.dictionaryBases() - before;
+    long added = loaded.indexedBases() - before;
     assertTrue(added < before / 20, "added " + added + " to " + before);
     checkTexts(loaded);
   }
@@ -119,7 +122,7 @@ class MatchScanTest {
   @Test
   void cancelledScanStopsWithItsReason() {
     var random = new Random(3);
-    var loaded = new LoadedRanges(FileStore.scratch(folder), 0);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0, 0);
     loaded.load(Map.of(0, new RandomGenomes(random, 400, 200, 1).next()), List.of());
     var scan = new RandomScans(loaded, random, 0).next().toBuilder();
     var patterns = Pattern.of(scan.getLeftBuilder().clearFilter().getMatches());

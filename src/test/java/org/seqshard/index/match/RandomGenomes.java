@@ -39,9 +39,11 @@ final class RandomGenomes {
 
   private final Random random;
   private final String ancestor;
+  private final String mobileElement;
   private final int binBases;
   private final int families;
   private final long variantSeed;
+  private int basesAPrivateVariant = 1500;
 
   RandomGenomes(Random random, int bases, int binBases, int families) {
     this.random = random;
@@ -49,17 +51,21 @@ final class RandomGenomes {
     this.families = families;
     this.variantSeed = random.nextLong();
     var text = new StringBuilder();
-    String dispersed = letters(random, 120);
+    mobileElement = letters(random, 120);
     while (text.length() < bases) {
       text.append(
           switch (random.nextInt(8)) {
             case 0 -> letters(random, 1 + random.nextInt(6)).repeat(10 + random.nextInt(40));
             case 1 -> letters(random, 40).repeat(4);
-            case 2 -> dispersed;
+            case 2 -> mobileElement;
             default -> letters(random, 200);
           });
     }
     ancestor = text.toString();
+  }
+
+  void setBasesAPrivateVariant(int bases) {
+    basesAPrivateVariant = bases;
   }
 
   static String letters(Random random, int count) {
@@ -91,8 +97,12 @@ final class RandomGenomes {
   private void addContig(Genome genome, int from, int to) {
     var text = new StringBuilder();
     int[] placeOf = new int[to - from + 1];
-    for (int at = from; at < to; at++) {
-      text.append(allele(at));
+    for (int at = from, deleted = 0; at < to; at++) {
+      deleted =
+          deleted == 0 && random.nextInt(8 * basesAPrivateVariant) == 0
+              ? 1 + random.nextInt(40)
+              : Math.max(0, deleted - 1);
+      text.append(deleted > 0 ? "" : allele(at));
       placeOf[at - from + 1] = text.length();
     }
     boolean reversed = random.nextBoolean();
@@ -133,7 +143,7 @@ final class RandomGenomes {
   private String allele(int at) {
     Random shared = new Random(variantSeed + 0x9E37_79B9L * at * at);
     boolean isShared = shared.nextInt(150) == 0 && random.nextBoolean();
-    if (!isShared && random.nextInt(1500) != 0) {
+    if (!isShared && random.nextInt(basesAPrivateVariant) != 0) {
       return ancestor.substring(at, at + 1);
     }
     Random dice = isShared ? shared : random;
@@ -142,6 +152,7 @@ final class RandomGenomes {
       case 1 -> letters(dice, 2 + dice.nextInt(50));
       case 2 -> ancestor.substring(Math.max(0, at - dice.nextInt(90)), at + 1);
       case 3 -> "N".repeat(1 + dice.nextInt(2) * dice.nextInt(80));
+      case 4 -> dice.nextInt(8) == 0 ? mobileElement : letters(dice, 2 + dice.nextInt(4));
       default -> letters(dice, 1);
     };
   }

@@ -37,7 +37,7 @@ class VerdictsTest {
 
   /** Three batches, of which the last also replaces some old tracks. */
   private LoadedRanges load(Random random, int halo, int binBases, int families) {
-    var loaded = new LoadedRanges(FileStore.scratch(folder), halo);
+    var loaded = new LoadedRanges(FileStore.scratch(folder), halo, 1);
     var genomes = new RandomGenomes(random, 4500, binBases, families);
     for (int generation = 0; generation < 3; generation++) {
       Map<Integer, Genome> batch = new TreeMap<>();

@@ -1,0 +1,87 @@
+package org.seqshard.index.text;
+
+import java.util.Arrays;
+
+/**
+ * Reads what {@link CoverWriter} wrote: which lanes of a block follow the dictionary at an offset,
+ * their edits aside. It stays at one segment, and moves forward at least cost. Not thread-safe.
+ */
+public final class Cover {
+  static final int COLUMNS = 2;
+  static final int FLAGGED = 1;
+  static final int WHOLE = 2;
+  static final int FLAG_BITS = 2;
+
+  private final LaneSets sets;
+  private final int offsetShift;
+  private final Packed events;
+  private final long[] lanes;
+
+  // The current segment: its event, its offsets, and whether it is flagged.
+  private int event = -1;
+  private int start;
+  private int end;
+  private boolean flagged;
+
+  Cover(Part part, int firstColumn, LaneSets sets) {
+    this.sets = sets;
+    this.offsetShift = (int) part.constant(firstColumn);
+    this.events = part.column(firstColumn + 1);
+    this.lanes = new long[sets.words()];
+  }
+
+  public void fetch(Prefetch prefetch) {
+    events.fetchAll(prefetch);
+  }
+
+  /** Moves to the segment that has an offset, and says whether that is another. */
+  public boolean moveTo(int offset) {
+    if (offset >= start && offset < end) {
+      return false;
+    }
+    boolean ahead = offset >= end;
+    int target =
+        events.floor(ahead ? event + 1 : 0, events.size(), ((offset + 1L) << offsetShift) - 1);
+    int known = ahead ? event : -1;
+    int from = target;
+    while (from > known && (events.get(from) & WHOLE) == 0) {
+      from--;
+    }
+    if (from > known) {
+      sets.read(code(from), lanes);
+    } else if (from < 0) {
+      Arrays.fill(lanes, 0);
+    }
+    for (int next = from + 1; next <= target; next++) {
+      sets.toggle(code(next), lanes);
+    }
+    event = target;
+    start = target < 0 ? 0 : offset(target);
+    end = target + 1 < events.size() ? offset(target + 1) : Integer.MAX_VALUE;
+    flagged = target >= 0 && (events.get(target) & FLAGGED) != 0;
+    return true;
+  }
+
+  private int code(int event) {
+    return (int) ((events.get(event) & ~(-1L << offsetShift)) >>> FLAG_BITS);
+  }
+
+  private int offset(int event) {
+    return (int) (events.get(event) >>> offsetShift);
+  }
+
+  /** The segment's lanes, as a bitmap that the caller must not change. */
+  public long[] lanes() {
+    return lanes;
+  }
+
+  /** The offset after the segment's last. */
+  public int end() {
+    return end;
+  }
+
+  /** Of a block's core: whether its edges have any lane here. */
+  public boolean flagged() {
+    return flagged;
+  }
+}
