@@ -37,6 +37,7 @@ class Member implements ServerInterceptor {
             host(number) + ":" + port,
             "",
             "",
+            0,
             List.of(host(0) + ":" + port),
             founding.filter(_ -> number == 0),
             false);

@@ -54,6 +54,7 @@ class ReadingNode {
             "127.0.0.1:" + (firstPort + index),
             "",
             "",
+            0,
             List.of("127.0.0.1:" + firstPort),
             Optional.of(founding).filter(_ -> index == 0),
             false);

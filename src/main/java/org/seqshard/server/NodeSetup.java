@@ -16,6 +16,7 @@ public record NodeSetup(
     Path folder,
     Addresses addresses,
     String zone,
+    long cacheBytes,
     String secret,
     List<String> seeds,
     Optional<NodeConfig.Founding> founding,
@@ -27,6 +28,7 @@ public record NodeSetup(
         addresses.name(),
         addresses.url().toString(),
         zone,
+        cacheBytes,
         seeds,
         founding,
         recover);

@@ -70,6 +70,7 @@ class StoredClusterTest {
             folder,
             Addresses.loopback(port, port + 1),
             "",
+            0,
             Tokens.generate(),
             List.of(),
             Optional.empty(),

@@ -87,7 +87,8 @@ public final class TestCluster implements AutoCloseable {
     try {
       Node node =
           Node.start(
-              new NodeSetup(folder(index), addresses(index), "", secret, seeds, founding, false));
+              new NodeSetup(
+                  folder(index), addresses(index), "", 0, secret, seeds, founding, false));
       running.put(index, node);
       node.join();
       return node;

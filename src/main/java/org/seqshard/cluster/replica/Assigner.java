@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,11 +12,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Function;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.wire.AssignGroups;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.RangeKind;
 
 /**
  * Works out which ranges form groups and which nodes should hold them, starting from what the
@@ -27,7 +28,7 @@ public final class Assigner {
 
   private final CatalogState state;
   private final int copies;
-  private final int members;
+  private final Groups sizes;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<Integer, Team> teams = new LinkedHashMap<>();
   private int nextGroup;
@@ -35,7 +36,7 @@ public final class Assigner {
   public Assigner(Placement placement) {
     this.state = placement.state();
     this.copies = placement.copies();
-    this.members = placement.members();
+    this.sizes = new Groups(placement);
     for (NodeRecord node : placement.hosts()) {
       hosts.put(node.getName(), new Host(node, placement.isUp(node.getName())));
     }
@@ -51,12 +52,11 @@ public final class Assigner {
   /** The command that brings the catalog to the plan, unless it is there already. */
   public Optional<AssignGroups> changes() {
     var assign = AssignGroups.newBuilder().setBasis(state.index());
-    for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
-      List<Team> ofKind = new ArrayList<>(teams.values());
-      ofKind.removeIf(team -> team.kind != kind);
-      halveLarge(kind, ofKind);
-      arrange(List.copyOf(hosts.values()), ofKind);
-      for (Team team : ofKind) {
+    for (List<Team> inOrder : byLayer(teams.values(), team -> team.layer)) {
+      List<Team> layer = joinSmall(inOrder);
+      halveLarge(layer);
+      arrange(List.copyOf(hosts.values()), layer);
+      for (Team team : layer) {
         team.ranges().stream()
             .filter(range -> range.getGroup() != team.group)
             .forEach(range -> assign.putRanges(range.getId(), team.group));
@@ -75,14 +75,21 @@ public final class Assigner {
   }
 
   /**
-   * Gives the first ranges of a kind, in key order, their groups and nodes that are up as replicas.
-   * A call for the other kind takes them into account.
+   * Gives new ranges, in the catalog's order, their groups and nodes that are up as replicas. A
+   * later call takes them into account.
    */
   public List<Range> place(List<Range> ranges) {
-    if (ranges.isEmpty()) {
-      return ranges;
-    }
-    int groups = Groups.first(ranges.getFirst().getKind(), members, ranges.size());
+    return byLayer(ranges, Layer::of).stream()
+        .flatMap(layer -> placeLayer(layer).stream())
+        .toList();
+  }
+
+  private static <T> Collection<List<T>> byLayer(Collection<T> items, Function<T, Layer> layer) {
+    return items.stream().collect(groupingBy(layer, LinkedHashMap::new, toList())).values();
+  }
+
+  private List<Range> placeLayer(List<Range> ranges) {
+    int groups = sizes.first(Layer.of(ranges.getFirst()), ranges.size());
     List<Team> made = new ArrayList<>();
     for (int i = 0; i < groups; i++) {
       int from = (int) ((long) i * ranges.size() / groups);
@@ -100,23 +107,39 @@ public final class Assigner {
     return placed;
   }
 
-  private void halveLarge(RangeKind kind, List<Team> ofKind) {
+  /** Joins neighbours in pairs, round after round, so that groups stay about equal. */
+  private List<Team> joinSmall(List<Team> inOrder) {
+    Layer layer = inOrder.getFirst().layer;
+    List<Team> left = new ArrayList<>(inOrder);
+    for (int before = 0; before != left.size(); ) {
+      before = left.size();
+      for (int i = 0; i + 1 < left.size() && left.size() > sizes.least(layer); i++) {
+        if (left.get(i).bytes() + left.get(i + 1).bytes()
+            <= Groups.JOINED_SHARE * sizes.mostBytes(layer)) {
+          left.get(i).absorb(left.remove(i + 1));
+        }
+      }
+    }
+    return left;
+  }
+
+  private void halveLarge(List<Team> ofLayer) {
     var largest = new PriorityQueue<>(Comparator.comparingLong(Team::bytes).reversed());
-    largest.addAll(ofKind);
+    largest.addAll(ofLayer);
     while (!largest.isEmpty()) {
       Team team = largest.remove();
       if (team.ranges().size() > 1
-          && (team.bytes() > Groups.mostBytes(kind, state.settings())
-              || ofKind.size() < Groups.least(kind, members))) {
-        ofKind.add(team.halve(nextGroup++));
-        largest.addAll(List.of(team, ofKind.getLast()));
+          && (team.bytes() > sizes.mostBytes(team.layer)
+              || ofLayer.size() < sizes.least(team.layer))) {
+        ofLayer.add(team.halve(nextGroup++));
+        largest.addAll(List.of(team, ofLayer.getLast()));
       }
     }
   }
 
-  private void arrange(List<Host> available, List<Team> ofKind) {
-    if (!available.isEmpty() && !ofKind.isEmpty()) {
-      new Staffing(available, ofKind, copies).arrange();
+  private void arrange(List<Host> available, List<Team> ofLayer) {
+    if (!available.isEmpty() && !ofLayer.isEmpty()) {
+      new Staffing(available, ofLayer, copies).arrange();
     }
   }
 

@@ -1,12 +1,12 @@
 package org.seqshard.cluster.replica;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.seqshard.wire.NodeRecord;
-import org.seqshard.wire.RangeKind;
 
 /** A node that may take replicas, and the teams that an {@link Assigner} has given it so far. */
 final class Host {
@@ -17,8 +17,7 @@ final class Host {
   /** The hosts with which it has shared a group's needed copies. */
   final Set<Host> partners = new HashSet<>();
 
-  private final List<Team> binTeams = new ArrayList<>();
-  private final List<Team> suffixTeams = new ArrayList<>();
+  private final Map<Layer, List<Team>> teams = new HashMap<>();
 
   Host(NodeRecord node, boolean up) {
     this.name = node.getName();
@@ -31,33 +30,30 @@ final class Host {
     return node.getZone().isEmpty() ? node.getName() : node.getZone();
   }
 
-  List<Team> teams(RangeKind kind) {
-    return kind == RangeKind.BIN_RANGE ? binTeams : suffixTeams;
+  List<Team> teams(Layer layer) {
+    return teams.computeIfAbsent(layer, _ -> new ArrayList<>());
   }
 
   /** Its teams, not counting a sole one that can spare it. */
-  int load(RangeKind kind) {
-    List<Team> teams = teams(kind);
-    return teams.size() == 1 && teams.getFirst().canSpare(this) ? 0 : teams.size();
+  int load(Layer layer) {
+    List<Team> own = teams(layer);
+    return own.size() == 1 && own.getFirst().canSpare(this) ? 0 : own.size();
   }
 
   int totalLoad() {
-    return binTeams.size() + suffixTeams.size();
+    return teams.values().stream().mapToInt(List::size).sum();
   }
 
   /** Joins a team, and leaves the one in which it was spare. */
   void moveTo(Team team) {
-    if (load(team.kind) == 0) {
-      List.copyOf(teams(team.kind)).forEach(former -> former.remove(this));
+    if (load(team.layer) == 0) {
+      List.copyOf(teams(team.layer)).forEach(former -> former.remove(this));
     }
     team.add(this);
   }
 
   /** In the order that a NodeRecord has them. */
   List<Integer> groups() {
-    return Stream.concat(binTeams.stream(), suffixTeams.stream())
-        .map(team -> team.group)
-        .sorted()
-        .toList();
+    return teams.values().stream().flatMap(List::stream).map(team -> team.group).sorted().toList();
   }
 }

@@ -7,10 +7,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
-import org.seqshard.wire.RangeKind;
 
 /**
- * Shares the hosts among the teams of one kind.
+ * Shares the hosts among the teams of one layer.
  *
  * <p>Hosts stay where they are unless a zone or the balance gains by a move. A needed copy goes to
  * another zone, then to a host with less than its share, then to one that already shares groups
@@ -26,7 +25,7 @@ final class Staffing {
 
   private final List<Host> hosts;
   private final List<Team> teams;
-  private final RangeKind kind;
+  private final Layer layer;
   private final int copies;
   private final int share;
   private final long zonesWanted;
@@ -35,7 +34,7 @@ final class Staffing {
   Staffing(List<Host> hosts, List<Team> teams, int copies) {
     this.hosts = hosts;
     this.teams = teams;
-    this.kind = teams.getFirst().kind;
+    this.layer = teams.getFirst().layer;
     this.copies = copies;
     this.share = Math.max(1, teams.size() * copies / hosts.size());
     this.zonesWanted = hosts.stream().map(host -> host.zone).distinct().limit(copies).count();
@@ -46,7 +45,7 @@ final class Staffing {
     teams.forEach(this::fill);
     // The first pass spares hosts just over their share, which may well have to stay so.
     for (int mostKept : new int[] {share + 1, share}) {
-      int lightest = hosts.stream().mapToInt(host -> host.load(kind)).min().orElse(0);
+      int lightest = hosts.stream().mapToInt(host -> host.load(layer)).min().orElse(0);
       teams.forEach(team -> rebalance(team, Math.max(mostKept, lightest + 1)));
     }
     employIdleHosts();
@@ -61,9 +60,9 @@ final class Staffing {
       Team team = richest.remove();
       Optional<Host> surplus =
           team.hosts.stream()
-              .filter(host -> host.teams(kind).size() > 1 && team.canSpare(host))
+              .filter(host -> host.teams(layer).size() > 1 && team.canSpare(host))
               .max(
-                  Comparator.<Host>comparingInt(host -> host.load(kind))
+                  Comparator.<Host>comparingInt(host -> host.load(layer))
                       .thenComparing(team::needsCopyOn)
                       .thenComparingInt(team::zoneMates));
       if (surplus.isPresent()) {
@@ -81,14 +80,14 @@ final class Staffing {
 
   private void rebalance(Team team, int mostKept) {
     for (Host donor : List.copyOf(team.hosts)) {
-      int load = donor.load(kind);
+      int load = donor.load(layer);
       int mates = team.zoneMates(donor);
       boolean crowded = mates > 0 && team.zones() < zonesWanted;
       if (crowded || load > mostKept) {
         team.remove(donor);
         Predicate<Host> gains =
             host ->
-                host.load(kind) + 1 < load
+                host.load(layer) + 1 < load
                     ? team.zoneMates(host) <= mates
                     : crowded && team.zoneMates(host) == 0;
         best(team, host -> host.up && host != donor && gains.test(host))
@@ -102,23 +101,23 @@ final class Staffing {
     Comparator<Host> order =
         Comparator.comparingInt(team::zoneMates)
             .thenComparing(host -> !host.up)
-            .thenComparingInt(host -> Math.max(share, host.load(kind) + 1))
+            .thenComparingInt(host -> Math.max(share, host.load(layer) + 1))
             .thenComparing(team::needsCopyOn)
             .thenComparingInt(team::strangersTo)
-            .thenComparingInt(host -> -host.load(kind))
-            .thenComparingInt(host -> host.teams(kind).size())
+            .thenComparingInt(host -> -host.load(layer))
+            .thenComparingInt(host -> host.teams(layer).size())
             .thenComparingInt(Host::totalLoad);
     Host best = null;
     int tooFull = Integer.MAX_VALUE;
     for (Host host : hosts) {
       // Nearly all hosts end at the first test, which matters with a thousand of them.
-      if (host.load(kind) < tooFull
+      if (host.load(layer) < tooFull
           && eligible.test(host)
           && !team.hosts.contains(host)
           && (best == null || order.compare(host, best) < 0)) {
         best = host;
         boolean ideal = host.up && team.zoneMates(host) == 0;
-        tooFull = ideal ? Math.max(share, host.load(kind) + 1) : Integer.MAX_VALUE;
+        tooFull = ideal ? Math.max(share, host.load(layer) + 1) : Integer.MAX_VALUE;
       }
     }
     return Optional.ofNullable(best);
@@ -126,7 +125,7 @@ final class Staffing {
 
   private void employIdleHosts() {
     List<Host> idle = new ArrayList<>(hosts);
-    idle.removeIf(host -> !host.up || !host.teams(kind).isEmpty());
+    idle.removeIf(host -> !host.up || !host.teams(layer).isEmpty());
     while (!idle.isEmpty()) {
       Team poorest = Collections.min(teams, POOREST_FIRST);
       Host host = Collections.min(idle, fitFor(poorest));
@@ -145,7 +144,7 @@ final class Staffing {
               .map(
                   team ->
                       team.hosts.stream()
-                          .filter(host -> host.up && host.load(kind) == 0)
+                          .filter(host -> host.up && host.load(layer) == 0)
                           .min(fitFor(poorest)))
               .flatMap(Optional::stream)
               .findFirst();

@@ -6,14 +6,14 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.RangeKind;
 
 /** A group of ranges, and the hosts that an {@link Assigner} has given it so far. */
 final class Team {
   final int group;
-  final RangeKind kind;
+  final Layer layer;
   final Set<Host> hosts = new LinkedHashSet<>();
 
   private final int copies;
@@ -29,7 +29,7 @@ final class Team {
    */
   Team(int group, List<Range> ranges, int copies, long dampingBytes) {
     this.group = group;
-    this.kind = ranges.getFirst().getKind();
+    this.layer = Layer.of(ranges.getFirst());
     this.copies = copies;
     this.dampingBytes = dampingBytes;
     this.replicas = new HashSet<>(ranges.getFirst().getReplicasList());
@@ -59,6 +59,18 @@ final class Team {
     return upper;
   }
 
+  /** Takes over the ranges and the hosts of the group that follows it. */
+  void absorb(Team upper) {
+    ranges = Stream.concat(ranges.stream(), upper.ranges.stream()).toList();
+    bytes += upper.bytes;
+    for (Host host : List.copyOf(upper.hosts)) {
+      upper.remove(host);
+      if (!hosts.contains(host)) {
+        add(host);
+      }
+    }
+  }
+
   void add(Host host) {
     if (hosts.size() < copies) {
       for (Host other : hosts) {
@@ -68,13 +80,13 @@ final class Team {
     }
     hosts.add(host);
     zones.add(host.zone);
-    host.teams(kind).add(this);
+    host.teams(layer).add(this);
   }
 
   void remove(Host host) {
     hosts.remove(host);
     zones.remove(host.zone);
-    host.teams(kind).remove(this);
+    host.teams(layer).remove(this);
   }
 
   /** Whether enough copies, in as many zones, would remain without this one of its hosts. */

@@ -19,6 +19,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.Addresses;
+import org.seqshard.server.CacheRoom;
 import org.seqshard.server.Node;
 import org.seqshard.server.NodeSetup;
 import org.seqshard.tools.cli.local.LocalCluster;
@@ -73,6 +74,12 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "Z",
       description = "The rack or site. Replicas go to different zones.")
   private String zone = "";
+
+  @Option(
+      names = "--cache-bytes",
+      paramLabel = "N",
+      description = "Memory for index files (default: what the heap leaves).")
+  private @Nullable Long cacheBytes;
 
   @Option(
       names = "--tls",
@@ -142,7 +149,17 @@ final class NodeCommand implements Callable<Integer> {
                   settings.settings(),
                   readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")))));
     }
-    return new NodeSetup(dir, addresses, zone, readOrMake(secret), seeds, founding, recover);
+    return new NodeSetup(
+        dir, addresses, zone, cacheBytes(), readOrMake(secret), seeds, founding, recover);
+  }
+
+  /** Nodes that others reach on loopback share one machine, which gains nothing by more copies. */
+  private long cacheBytes() throws IOException {
+    if (cacheBytes != null) {
+      SettingsOptions.require("--cache-bytes", cacheBytes, 0, Long.MAX_VALUE);
+      return cacheBytes;
+    }
+    return resolve(host).isLoopbackAddress() ? 0 : CacheRoom.of(OwnerOnly.folder(dir));
   }
 
   private static String readOrMake(Path file) throws IOException {

@@ -77,6 +77,7 @@ public final class Rehearsal {
         folder.resolve("node-" + index),
         addresses.get(index),
         "",
+        0,
         secret,
         index == 0 ? List.of() : List.of(addresses.getFirst().name()),
         index == 0 ? Optional.of(founding) : Optional.empty(),

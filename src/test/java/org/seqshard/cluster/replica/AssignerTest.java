@@ -23,10 +23,12 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Section;
 
 class AssignerTest {
   private static final long BIN_BYTES = 7_300 * MB;
   private static final long SUFFIX_BYTES = 3_900 * MB;
+  private static final long CACHE_BYTES = 2_400 * MB;
   private static final List<RangeKind> KINDS = List.of(BIN_RANGE, SUFFIX_RANGE);
 
   @ParameterizedTest
@@ -50,6 +52,62 @@ class AssignerTest {
     assertTrue(cluster.cover(BIN_RANGE) <= mostForAllBins, () -> "" + cluster.cover(BIN_RANGE));
     assertEven(cluster, nodes);
     assertThreeZones(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 100, 400})
+  void fewNodesHoldAWholeCopyWhereTheirMemoryAllows(int nodes) {
+    SimulatedCluster cluster = grown(nodes, 2_600 * MB, 900 * MB);
+
+    assertEquals(2, cluster.cover(BIN_RANGE));
+    assertEquals(1, cluster.groupsPerNode(BIN_RANGE).getMax());
+    assertTrue(cluster.mostBytesOnANode() <= CACHE_BYTES);
+    assertThreeZones(cluster);
+  }
+
+  @Test
+  void cellsFormWhenEnoughNodesHaveJoined() {
+    SimulatedCluster cluster = grown(6, BIN_BYTES, SUFFIX_BYTES);
+    assertEquals(3, cluster.teams(BIN_RANGE).getFirst().size());
+    cluster.addNodes(94, 3);
+    cluster.giveEachNode(CACHE_BYTES);
+
+    cluster.settle();
+
+    assertTrue(cluster.teams(BIN_RANGE).size() <= 8);
+    assertEven(cluster, 100);
+    assertThreeZones(cluster);
+  }
+
+  @Test
+  void fullSizeHasThreeEvenCopiesAndItsPromotersEverywhere() {
+    SimulatedCluster cluster = grown(400, 160_000 * MB, 40_000 * MB);
+    cluster.addSection("gene", Section.Text.PLAIN, 16_000 * MB);
+    cluster.addSection("promoter", Section.Text.PLAIN, 300 * MB);
+    cluster.addSection("promoter", Section.Text.VARIANT, 450 * MB);
+
+    cluster.settle();
+
+    assertTrue(cluster.teams(BIN_RANGE).stream().allMatch(team -> team.size() == 3));
+    assertTrue(cluster.cover(BIN_RANGE) <= 160, () -> "" + cluster.cover(BIN_RANGE));
+    assertTrue(cluster.mostBytesOnANode() <= 3_300 * MB, () -> "" + cluster.mostBytesOnANode());
+    for (Range range : cluster.ranges(SUFFIX_RANGE)) {
+      assertEquals(
+          range.getSection().getTrack().equals("promoter"), range.getReplicasCount() == 400);
+    }
+  }
+
+  /** 9,000 samples on machines of 4 GiB. */
+  private static SimulatedCluster grown(int nodes, long binBytes, long suffixBytes) {
+    var cluster = new SimulatedCluster(nodes, 3);
+    cluster.giveEachNode(CACHE_BYTES);
+    for (int batches = 1; batches <= 45; batches += 11) {
+      cluster.setSamples(200 * batches);
+      cluster.grow(BIN_RANGE, binBytes * batches / 45);
+      cluster.grow(SUFFIX_RANGE, suffixBytes * batches / 45);
+      cluster.settle();
+    }
+    return cluster;
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.seqshard.wire.FileRef;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.Settings;
 
 /** A catalog with the default settings, whose replicas follow each plan at once. */
@@ -46,14 +47,17 @@ final class SimulatedCluster {
     var assigner = new Assigner(placement());
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       Range empty = Range.newBuilder().setKind(kind).build();
-      for (Range range :
-          assigner.place(Collections.nCopies(Groups.leastRanges(kind, nodes), empty))) {
-        image.addRanges(range.toBuilder().setId(nextId++));
-        for (NodeRecord.Builder node : image.getNodesBuilderList()) {
-          if (range.getReplicasList().contains(node.getName())
-              && !node.getGroupsList().contains(range.getGroup())) {
-            node.addGroups(range.getGroup());
-          }
+      add(assigner.place(Collections.nCopies(Groups.leastRanges(kind, nodes), empty)));
+    }
+  }
+
+  private void add(List<Range> placed) {
+    for (Range range : placed) {
+      image.addRanges(range.toBuilder().setId(nextId++));
+      for (NodeRecord.Builder node : image.getNodesBuilderList()) {
+        if (range.getReplicasList().contains(node.getName())
+            && !node.getGroupsList().contains(range.getGroup())) {
+          node.addGroups(range.getGroup());
         }
       }
     }
@@ -64,6 +68,33 @@ final class SimulatedCluster {
       String name = "n" + image.getNodesCount();
       image.addNodesBuilder().setName(name).setZone(zones == 0 ? "" : "z" + i % zones);
     }
+  }
+
+  void giveEachNode(long cacheBytes) {
+    image.getNodesBuilderList().forEach(node -> node.setCacheBytes(cacheBytes));
+  }
+
+  void setSamples(int samples) {
+    image.getHeadBuilder().setNextSampleId(samples);
+  }
+
+  /** Adds a section of the suffix array, in eight ranges or as many more as its size needs. */
+  void addSection(String track, Section.Text text, long bytes) {
+    int count = (int) Math.max(8, 2 * bytes / SETTINGS.getRangeBytes());
+    var range =
+        Range.newBuilder()
+            .setKind(RangeKind.SUFFIX_RANGE)
+            .setSection(Section.newBuilder().setTrack(track).setText(text))
+            .addFiles(FileRef.newBuilder().setBytes(bytes / count));
+    add(new Assigner(placement()).place(Collections.nCopies(count, range.build())));
+  }
+
+  long mostBytesOnANode() {
+    Map<String, Long> bytes = new HashMap<>();
+    for (Range range : state().ranges()) {
+      range.getReplicasList().forEach(node -> bytes.merge(node, Ranges.bytes(range), Long::sum));
+    }
+    return Collections.max(bytes.values());
   }
 
   void addVoter(String node) {

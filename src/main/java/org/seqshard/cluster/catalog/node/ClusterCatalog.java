@@ -84,6 +84,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .setHttpUrl(config.httpUrl())
             .setBulkThreads(Foreground.BULK_THREADS)
             .setZone(config.zone())
+            .setCacheBytes(config.cacheBytes())
             .build();
     follower = new Follower(name, history, peers, applier);
     discovery = new Discovery(config, history, follower);

@@ -10,6 +10,7 @@ import org.seqshard.wire.Settings;
  *
  * @param folder for the catalog's files alone
  * @param name the host:port on which other nodes call this one
+ * @param cacheBytes how much of its files it can keep in memory; 0 asks for no spare copies
  * @param seeds any nodes of the cluster, for when the folder does not know it
  * @param founding used only if neither the folder nor any other node knows a cluster
  * @param recoverWithoutLostVoters the operator's word that voters which do not answer are gone
@@ -19,6 +20,7 @@ public record NodeConfig(
     String name,
     String httpUrl,
     String zone,
+    long cacheBytes,
     List<String> seeds,
     Optional<Founding> founding,
     boolean recoverWithoutLostVoters) {

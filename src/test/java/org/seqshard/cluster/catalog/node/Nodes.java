@@ -100,6 +100,7 @@ final class Nodes implements AutoCloseable {
             name(node),
             "",
             "",
+            0,
             node == 0 && !founderHasSeeds ? List.of() : names.subList(0, Math.min(names.size(), 5)),
             Optional.of(founding).filter(_ -> node == 0),
             recover);
