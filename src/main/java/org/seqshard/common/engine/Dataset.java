@@ -21,6 +21,9 @@ import org.seqshard.wire.TrackChoice;
 
 /** The samples, tags and tracks of one version. Immutable; every set returned is a fresh copy. */
 public final class Dataset {
+  /** Release 0.1.0 gave labels to the names of no larger track. */
+  private static final int ALWAYS_LABELLED_REGIONS = 1 << 17;
+
   private final long version;
   private final List<SampleRecord> samples;
   private final Map<String, SampleRecord> byName = new HashMap<>();
@@ -30,12 +33,13 @@ public final class Dataset {
   private final TextTable names;
 
   /**
-   * A track across the samples that have it, one of which has the most regions.
+   * A track across the samples that have it.
    *
+   * @param labelled whether all their regions can be looked up by name
    * @param mostCovered no sample has a greater share of its bases in the regions; may be over 1
    */
   public record Track(
-      TrackChoice choice, long regions, long mostRegions, long longestRegion, double mostCovered) {}
+      TrackChoice choice, long regions, boolean labelled, long longestRegion, double mostCovered) {}
 
   /** Takes from the records those that hold at the version. */
   public Dataset(long version, List<SampleRecord> records) {
@@ -67,19 +71,19 @@ public final class Dataset {
   private static Track summarize(String track, List<SampleRecord> holders) {
     var choice = TrackChoice.newBuilder().setTrack(track);
     long regions = 0;
-    long most = 0;
+    boolean labelled = true;
     long longest = 0;
     double covered = 0;
     for (SampleRecord sample : holders) {
       var record = sample.getTracksOrThrow(track);
       TrackHolders.add(choice, sample.getId(), record.getGeneration());
       regions += record.getRegions();
-      most = Math.max(most, record.getRegions());
+      labelled &= record.getLabelled() || record.getRegions() <= ALWAYS_LABELLED_REGIONS;
       longest = Math.max(longest, record.getLongestRegion());
       double bases = (double) record.getRegions() * record.getLongestRegion();
       covered = Math.max(covered, bases / Math.max(1, sample.getBases()));
     }
-    return new Track(choice.build(), regions, most, longest, covered);
+    return new Track(choice.build(), regions, labelled, longest, covered);
   }
 
   /** A sample set as scans carry it. */

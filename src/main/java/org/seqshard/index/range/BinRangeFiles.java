@@ -78,7 +78,9 @@ public final class BinRangeFiles {
       List<StoredFile> ofKind = BinRange.ofKind(files, kind);
       if (kind == FileKind.REGIONS && ofKind.stream().anyMatch(StoredFile::isReleasedFormat)) {
         RegionFiles.write(
-                ofKind.stream().flatMap(file -> ReleasedRegions.cursors(file, tracks)), store)
+                labels ->
+                    ofKind.stream().flatMap(file -> ReleasedRegions.cursors(file, tracks, labels)),
+                store)
             .ifPresent(written::add);
       } else if (!ofKind.isEmpty()) {
         merge(ofKind, 0, Candidate.KEYS, samples::get, tracks, store).ifPresent(written::add);

@@ -25,10 +25,10 @@ final class BlockSieve {
   }
 
   boolean rejects(Block block) {
-    Extent limits = extent.forLengthsUpTo(block.length.ceiling());
-    return limits.maxStart() < block.binStart.least() + block.startInBin.least()
-        || limits.minStart() > block.binStart.ceiling() + block.startInBin.ceiling()
-        || (chroms != null && !block.isOnAny(chroms))
-        || (names != null && !block.mentions(names, longestNameBytes));
+    Extent limits = extent.forLengthsUpTo(block.length.most());
+    return limits.maxStart() < block.bins().start.least() + block.startInBin.least()
+        || limits.minStart() > block.bins().start.most() + block.startInBin.most()
+        || (chroms != null && !block.bins().chroms.hasAny(chroms, Integer.MAX_VALUE))
+        || (names != null && !block.pool.hasAny(names, longestNameBytes));
   }
 }

@@ -30,6 +30,7 @@ public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
   static final int FIRST_END_TO_NEAREST_END = 5;
   static final int PER_STRAND = 6;
 
+  private static final int PER_SLOT = PER_STRAND / 2;
   static final int NUMBERS = STRANDS * PER_STRAND;
   static final int NAMES = STRANDS * 2;
 
@@ -47,19 +48,31 @@ public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
     return 2 * strand + (after ? 1 : 0);
   }
 
+  /** A bit for each slot that has a region, and then each such slot's numbers and name. */
   void writeTo(ByteWriter out) {
-    for (long number : numbers) {
-      out.number(number);
+    int slots = 0;
+    for (int slot = 0; slot < NAMES; slot++) {
+      slots |= numbers[slot * PER_SLOT] == 0 ? 0 : 1 << slot;
     }
-    for (byte[] name : names) {
-      out.blob(name);
+    out.number(slots);
+    for (; slots != 0; slots &= slots - 1) {
+      int slot = Integer.numberOfTrailingZeros(slots);
+      for (int i = slot * PER_SLOT; i < (slot + 1) * PER_SLOT; i++) {
+        out.number(numbers[i]);
+      }
+      out.blob(names[slot]);
     }
   }
 
   static FarRegions read(ByteReader in) {
     var beyond = new FarRegions(new long[NUMBERS], new byte[NAMES][]);
-    Arrays.setAll(beyond.numbers, _ -> in.number());
-    Arrays.setAll(beyond.names, _ -> in.blob());
+    for (int slots = in.smallNumber(); slots != 0; slots &= slots - 1) {
+      int slot = Integer.numberOfTrailingZeros(slots);
+      for (int i = slot * PER_SLOT; i < (slot + 1) * PER_SLOT; i++) {
+        beyond.numbers[i] = in.number();
+      }
+      beyond.names[slot] = in.blob();
+    }
     return beyond;
   }
 

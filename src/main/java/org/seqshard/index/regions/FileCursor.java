@@ -1,25 +1,24 @@
 package org.seqshard.index.regions;
 
 import org.jspecify.annotations.Nullable;
-import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.index.sections.Section;
 
 /** The lists that a merge takes from one section of a file. */
 final class FileCursor implements ListCursor {
   private final BlockCursor blocks;
-  private final long high;
+  private final int high;
   private final Retained retained;
   private final RegionList list = new RegionList();
   private @Nullable Block opened;
   private int nextList;
   private int nextRegion;
 
-  FileCursor(Section section, long low, long high, Retained retained) {
+  FileCursor(Section section, int low, int high, Retained retained) {
     this.blocks = new BlockCursor(section);
-    this.high = Math.min(high, Candidate.KEYS);
+    this.high = high;
     this.retained = retained;
-    blocks.seek(Math.toIntExact(low));
+    blocks.seek(low);
   }
 
   @Override

@@ -11,27 +11,20 @@ import org.seqshard.index.spill.RecordSorter;
 
 /** Gathers the {@link Labels} of one sample's track, and gives back their entries key by key. */
 final class LabelSorter implements AutoCloseable {
-  /** Keeps a list within a block. */
+  /** Bounds the heap that a list takes. */
   private static final int MAX_LIST_ENTRIES = 1 << 13;
 
-  private final Path scratch;
-  private RecordSorter entries;
-  private long regions;
+  private final RecordSorter entries;
   private RecordSorter.@Nullable Cursor sorted;
   private boolean ended;
 
   LabelSorter(Path scratch) {
-    this.scratch = scratch;
     this.entries = new RecordSorter(scratch);
   }
 
   /** Notes a region, and the bins that have a copy of it. */
   void addRegion(@Nullable String name, List<Bin> bins) {
-    if (++regions == Labels.MAX_NAMED_REGIONS + 1) {
-      entries.close();
-      entries = new RecordSorter(scratch);
-    }
-    if (name != null && regions <= Labels.MAX_NAMED_REGIONS) {
+    if (name != null) {
       long label = Labels.ofName(name);
       bins.forEach(bin -> add(label, bin));
     }

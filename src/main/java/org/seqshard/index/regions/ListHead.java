@@ -7,16 +7,10 @@ import org.seqshard.index.spill.ByteWriter;
 /** All of a list but its regions, on its way into a file. */
 public record ListHead(Key key, Place place, FarRegions beyond, int size) {
 
-  /**
-   * Names a list, and orders the lists of a file.
-   *
-   * @param labels whether it has entries of {@link Labels}, and not the regions of a bin
-   */
-  public record Key(
-      int family, boolean labels, String track, int sample, int generation, int ordinal) {
+  /** Names a list, and orders the lists of a file. */
+  public record Key(int family, String track, int sample, int generation, int ordinal) {
     static final Comparator<Key> ORDER =
         Comparator.comparingInt(Key::family)
-            .thenComparing(Key::labels)
             .thenComparing(Key::track)
             .thenComparingInt(Key::sample)
             .thenComparingInt(Key::generation)
@@ -28,14 +22,14 @@ public record ListHead(Key key, Place place, FarRegions beyond, int size) {
    * bin, end is one more than the contig's length, since an empty region may start there.
    */
   public record Place(String chrom, long start, long end, int halo) {
-    static final Place NOWHERE = new Place("", 0, 0, 0);
-
     ByteWriter writeTo(ByteWriter out) {
-      return out.text(chrom).number(start).number(end).number(halo);
+      return out.text(chrom).number(start).number(end - start).number(halo);
     }
 
     static Place read(ByteReader in) {
-      return new Place(in.text(), in.number(), in.number(), in.smallNumber());
+      String chrom = in.text();
+      long start = in.number();
+      return new Place(chrom, start, start + in.number(), in.smallNumber());
     }
   }
 }

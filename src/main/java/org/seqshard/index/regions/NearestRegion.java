@@ -55,7 +55,7 @@ final class NearestRegion extends Row {
     for (int i = after; i < list.size() && list.start(i) - left.end <= least; i++) {
       offer(list, i);
     }
-    long longest = list.block().length.ceiling();
+    long longest = list.block().length.most();
     for (int i = after - 1; i >= 0 && left.start - list.start(i) - longest <= least; i--) {
       offer(list, i);
     }

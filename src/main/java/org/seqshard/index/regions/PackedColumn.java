@@ -1,48 +1,97 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.index.store.FileFormat.INT;
-import static org.seqshard.index.store.FileFormat.LONG;
-
-import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.seqshard.common.WorkMemory;
+import org.seqshard.index.spill.Bisect;
 import org.seqshard.index.store.BitPacking;
 
-/**
- * Numbers stored as in {@link BitPacking}. Columns with the same rows are written together as a
- * table:
- *
- * <pre>
- * a bit for each column that has a value other than zero (4 bytes)
- * for each of those  its least value times 64, plus its bits, which are at most 57 (8 bytes)
- * for each of those  its values, padded to a byte
- * </pre>
- */
+/** Reads one column of a table that {@link ColumnWriter} wrote. For one thread. */
 final class PackedColumn {
-  private static final int WIDTH_BITS = 6;
-
   /** A read of eight bytes may begin at the last bit of the first. */
   private static final int BITS_A_READ = Long.SIZE - (Byte.SIZE - 1);
 
+  private static final PackedColumn ZEROS =
+      new PackedColumn(new Varints(MemorySegment.ofArray(new byte[3 * Long.BYTES]), 0), 0);
+
   private final MemorySegment file;
   private final long least;
+  private final long spread;
+  private final int spreadBits;
+  private final int lowBits;
   private final int bits;
   private final long mask;
-  private final long firstBit;
+  private final int pages;
+  private final int exceptions;
+  private final int rowBits;
 
-  private PackedColumn(MemorySegment file, long least, int bits, long firstBit) {
-    this.firstBit = firstBit;
-    this.file = file;
-    this.least = least;
-    this.bits = bits;
-    this.mask = BitPacking.mask(bits);
+  // Where each part begins, in bits.
+  private final long codesAt;
+  private final long pagesAt;
+  private final long exceptionsAt;
+
+  private PackedColumn(Varints in, int rows) {
+    file = in.file;
+    least = in.signed();
+    long head = in.next();
+    spread = head >>> 1;
+    spreadBits = ColumnWriter.bitsFor(spread);
+    boolean paged = (head & 1) != 0;
+    lowBits = paged ? (int) in.next() : spreadBits;
+    pages = paged ? (int) in.next() : 0;
+    exceptions = paged ? (int) in.next() : 0;
+    bits = lowBits + (paged ? ColumnWriter.bitsFor(pages - 1) : 0);
+    mask = BitPacking.mask(bits);
+    rowBits = ColumnWriter.bitsFor(rows);
+    codesAt = in.take((long) rows * bits);
+    pagesAt = in.take((long) pages * spreadBits);
+    exceptionsAt = in.take((long) exceptions * (rowBits + spreadBits));
+  }
+
+  /** The caller checks all of the table. Leaves the reader after it. */
+  static PackedColumn[] readTable(Varints in, int columns, int rows) {
+    long stored = in.next();
+    var table = new PackedColumn[columns];
+    for (int i = 0; i < columns; i++) {
+      table[i] = (stored >>> i & 1) == 0 ? ZEROS : new PackedColumn(in, rows);
+    }
+    return table;
   }
 
   long get(int row) {
-    return least + BitPacking.read(file, firstBit + (long) row * bits, mask);
+    if (spread == 0) {
+      return least;
+    }
+    long code = BitPacking.read(file, codesAt + (long) row * bits, mask);
+    if (pages == 0) {
+      return least + code;
+    }
+    if (code == mask && exceptions > 0) {
+      int index = firstExceptionFrom(row);
+      if (index < exceptions && exceptionRow(index) == row) {
+        return exceptionValue(index);
+      }
+    }
+    return page(code >>> lowBits) + (code & BitPacking.mask(lowBits));
+  }
+
+  private long page(long number) {
+    return least
+        + BitPacking.read(file, pagesAt + number * spreadBits, BitPacking.mask(spreadBits));
+  }
+
+  private int exceptionRow(int index) {
+    long at = exceptionsAt + (long) index * (rowBits + spreadBits);
+    return (int) BitPacking.read(file, at, BitPacking.mask(rowBits));
+  }
+
+  private long exceptionValue(int index) {
+    long at = exceptionsAt + (long) index * (rowBits + spreadBits) + rowBits;
+    return least + BitPacking.read(file, at, BitPacking.mask(spreadBits));
+  }
+
+  private int firstExceptionFrom(int row) {
+    return row == 0 ? 0 : (int) Bisect.first(0, exceptions, i -> exceptionRow((int) i) >= row);
   }
 
   /**
@@ -56,84 +105,60 @@ final class PackedColumn {
       WorkMemory.take((long) (size - values.length) * Long.BYTES);
       values = new long[size];
     }
-    long bit = firstBit + (long) firstRow * bits;
+    unpackCodes(firstRow, rows, pages > 1 ? 0 : pages == 1 ? page(0) : least, values);
+    if (pages > 1) {
+      addPages(rows, values);
+    }
+    for (int i = exceptions == 0 ? 0 : firstExceptionFrom(firstRow); i < exceptions; i++) {
+      int row = exceptionRow(i) - firstRow;
+      if (row >= rows) {
+        break;
+      }
+      values[row] = exceptionValue(i);
+    }
+    return values;
+  }
+
+  private void unpackCodes(int firstRow, int rows, long base, long[] values) {
+    long bit = codesAt + (long) firstRow * bits;
     if (bits == 0) {
-      Arrays.fill(values, 0, rows, least);
+      Arrays.fill(values, 0, rows, base);
     } else if (4 * bits <= BITS_A_READ) {
       for (int i = 0; i < rows; i += 4, bit += 4L * bits) {
         long word = BitPacking.read(file, bit, -1);
-        values[i] = least + (word & mask);
-        values[i + 1] = least + (word >>> bits & mask);
-        values[i + 2] = least + (word >>> (2 * bits) & mask);
-        values[i + 3] = least + (word >>> (3 * bits) & mask);
+        values[i] = base + (word & mask);
+        values[i + 1] = base + (word >>> bits & mask);
+        values[i + 2] = base + (word >>> (2 * bits) & mask);
+        values[i + 3] = base + (word >>> (3 * bits) & mask);
       }
     } else if (2 * bits <= BITS_A_READ) {
       for (int i = 0; i < rows; i += 2, bit += 2L * bits) {
         long word = BitPacking.read(file, bit, -1);
-        values[i] = least + (word & mask);
-        values[i + 1] = least + (word >>> bits & mask);
+        values[i] = base + (word & mask);
+        values[i + 1] = base + (word >>> bits & mask);
       }
     } else {
-      for (int i = 0; i < rows; i++) {
-        values[i] = get(firstRow + i);
+      for (int i = 0; i < rows; i++, bit += bits) {
+        values[i] = base + BitPacking.read(file, bit, mask);
       }
     }
-    return values;
+  }
+
+  private void addPages(int rows, long[] codes) {
+    long[] steps = new long[1 << (bits - lowBits)];
+    for (int page = 0; page < pages; page++) {
+      steps[page] = page(page) - ((long) page << lowBits);
+    }
+    for (int i = 0; i < rows; i++) {
+      codes[i] += steps[(int) (codes[i] >>> lowBits) & (steps.length - 1)];
+    }
   }
 
   long least() {
     return least;
   }
 
-  /** No value is larger. */
-  long ceiling() {
-    return least + mask;
-  }
-
-  /** Where a table ends, given its last column. */
-  long end(int rows) {
-    return Math.ceilDiv(firstBit + (long) rows * bits, Byte.SIZE);
-  }
-
-  /** The caller checks all of the table. */
-  static PackedColumn[] readTable(MemorySegment file, long offset, int columns, int rows) {
-    int stored = file.get(INT, offset);
-    long headerAt = offset + Integer.BYTES;
-    long valuesAt = headerAt + (long) Integer.bitCount(stored) * Long.BYTES;
-    var table = new PackedColumn[columns];
-    for (int i = 0; i < columns; i++) {
-      long header = 0;
-      if ((stored >>> i & 1) != 0) {
-        header = file.get(LONG, headerAt);
-        headerAt += Long.BYTES;
-      }
-      int bits = (int) (header & BitPacking.mask(WIDTH_BITS));
-      table[i] = new PackedColumn(file, header >> WIDTH_BITS, bits, valuesAt * Byte.SIZE);
-      valuesAt = table[i].end(rows);
-    }
-    return table;
-  }
-
-  /** Makes a table of the columns, and empties them. */
-  static MemorySegment takeTable(LongArrayList[] columns) {
-    var packings = new BitPacking[columns.length];
-    long bytes = Integer.BYTES;
-    for (int i = 0; i < columns.length; i++) {
-      packings[i] = BitPacking.of(columns[i]);
-      bytes += Long.BYTES + packings[i].bytes(columns[i].size());
-    }
-    var table =
-        ByteBuffer.allocate(Math.toIntExact(bytes)).order(ByteOrder.LITTLE_ENDIAN).putInt(0);
-    for (int i = 0; i < columns.length; i++) {
-      long header = packings[i].least() << WIDTH_BITS | packings[i].bits();
-      if (header != 0) {
-        table.putInt(0, table.getInt(0) | 1 << i).putLong(header);
-      }
-    }
-    for (int i = 0; i < columns.length; i++) {
-      packings[i].write(columns[i], table::putLong, last -> table.put((byte) last));
-      columns[i].elementsCount = 0;
-    }
-    return MemorySegment.ofBuffer(table.flip());
+  long most() {
+    return least + spread;
   }
 }

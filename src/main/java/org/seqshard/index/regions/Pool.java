@@ -1,10 +1,10 @@
 package org.seqshard.index.regions;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.lang.foreign.MemorySegment;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.store.FileFormat;
@@ -45,24 +45,17 @@ final class Pool {
     return new ByteReader(file.unchecked(), at).blob();
   }
 
-  /** Shows the test each blob, until it is true of one. */
-  boolean anyMatch(Predicate<MemorySegment> test) {
+  /** Whether any blob is one of these texts, of which none has more bytes than given. */
+  boolean hasAny(Set<String> texts, int mostBytes) {
     checkAll();
     for (var in = new ByteReader(file.unchecked(), start + 1); in.position() < start + bytes; ) {
-      if (test.test(in.raw(in.number() - 1))) {
+      MemorySegment blob = in.raw(in.number() - 1);
+      if (blob.byteSize() <= mostBytes
+          && texts.contains(new String(blob.toArray(JAVA_BYTE), UTF_8))) {
         return true;
       }
     }
     return false;
-  }
-
-  void forEach(Consumer<MemorySegment> visitor) {
-    var _ =
-        anyMatch(
-            blob -> {
-              visitor.accept(blob);
-              return false;
-            });
   }
 
   private void checkAll() {

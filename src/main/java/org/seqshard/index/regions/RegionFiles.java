@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.sections.SectionWriter;
@@ -19,31 +20,47 @@ public final class RegionFiles {
   private record Head(ListHead list, ListCursor cursor) {}
 
   public static Optional<FileRef> build(List<TrackSlice> slices, FileStore store) {
-    return write(slices.stream().map(StagedTrack::cursor), store);
+    return write(
+        labels ->
+            slices.stream()
+                .sorted(Comparator.comparingInt(TrackSlice::sample))
+                .map(slice -> StagedTrack.cursor(slice, labels)),
+        store);
   }
 
   /** Keeps what is retained of the families from low to high - 1. */
   public static Optional<FileRef> merge(
-      List<StoredFile> files, long low, long high, Retained retained, FileStore store) {
+      List<StoredFile> files, int low, int high, Retained retained, FileStore store) {
+    List<Section> sections = Section.allOf(files);
     return write(
-        Section.allOf(files).stream().map(section -> new FileCursor(section, low, high, retained)),
+        labels -> {
+          sections.stream()
+              .filter(section -> section.number() == LabelWriter.SECTION)
+              .map(LabelBlocks::new)
+              .sorted(Comparator.comparingInt(LabelBlocks::firstSample))
+              .forEach(blocks -> blocks.copy(low, high, retained, labels));
+          return sections.stream()
+              .filter(section -> section.number() == RegionWriter.SECTION)
+              .map(section -> new FileCursor(section, low, high, retained));
+        },
         store);
   }
 
-  public static Optional<FileRef> write(Stream<ListCursor> cursors, FileStore store) {
-    var heads =
-        new PriorityQueue<Head>(Comparator.comparing(h -> h.list().key(), ListHead.Key.ORDER));
-    cursors.forEach(cursor -> advance(cursor, heads));
-    if (heads.isEmpty()) {
-      return Optional.empty();
-    }
-    try (var out = new SectionWriter(store, FileKind.REGIONS)) {
+  /** The source gives the lists, and by their end has given the writer all labels. */
+  public static Optional<FileRef> write(
+      Function<LabelWriter, Stream<ListCursor>> source, FileStore store) {
+    try (var labels = new LabelWriter(store.folder());
+        var out = new SectionWriter(store, FileKind.REGIONS)) {
+      var heads =
+          new PriorityQueue<Head>(Comparator.comparing(h -> h.list().key(), ListHead.Key.ORDER));
+      source.apply(labels).forEach(cursor -> advance(cursor, heads));
       var writer = new RegionWriter(out);
       for (Head head = heads.poll(); head != null; head = heads.poll()) {
         writer.add(head.list(), head.cursor());
         advance(head.cursor(), heads);
       }
-      writer.finish();
+      writer.endBlock();
+      labels.writeTo(out);
       return out.finish();
     }
   }

@@ -61,7 +61,7 @@ final class RegionJoin {
         from++;
       }
       partners[list] =
-          left.isRead(list) ? right.find(from, left.samples[list], left.ordinals[list]) : -1;
+          left.isRead(list) ? right.find(from, left.samples[list], left.ordinal(list)) : -1;
     }
   }
 

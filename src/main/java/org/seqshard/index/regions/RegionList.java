@@ -1,9 +1,12 @@
 package org.seqshard.index.regions;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.filter.FitWindow;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.spill.Bisect;
+import org.seqshard.wire.Field;
 
 /**
  * A movable view of one bin's regions of one track, in order of start: its own, and copies of all
@@ -14,6 +17,7 @@ public final class RegionList {
   private static final int SHORT_LIST = 8;
 
   private Block block;
+  private BinTable bins;
   private int index;
   private int first;
   private int size;
@@ -25,23 +29,24 @@ public final class RegionList {
   void moveTo(Block block, int index) {
     if (this.block != block) {
       this.block = block;
+      this.bins = block.bins();
     }
     this.index = index;
     this.first = block.firstRegion(index);
-    this.size = (int) block.regionsUpTo.get(index) - first;
-    this.binStart = block.binStart.get(index);
+    this.size = (int) block.size.get(index);
+    this.binStart = bins.start.get(index);
   }
 
   public int sample() {
-    return (int) block.sample.get(index);
+    return bins.sample(index);
   }
 
   public int generation() {
-    return (int) block.generation.get(index);
+    return (int) bins.generation.get(index);
   }
 
   public int ordinal() {
-    return (int) block.ordinal.get(index);
+    return (int) bins.ordinal.get(index);
   }
 
   public int size() {
@@ -70,16 +75,16 @@ public final class RegionList {
   }
 
   long binEnd() {
-    return binStart + block.binLength.get(index);
+    return binStart + bins.length.get(index);
   }
 
   /** The list has every region that starts by {@link #haloEnd} and ends here or later. */
   long haloStart() {
-    return binStart - block.halo.get(index);
+    return binStart - bins.halo.get(index);
   }
 
   public long haloEnd() {
-    return binEnd() - 1 + block.halo.get(index);
+    return binEnd() - 1 + bins.halo.get(index);
   }
 
   long beyond(int number) {
@@ -90,8 +95,8 @@ public final class RegionList {
     return block;
   }
 
-  long chromAt() {
-    return block.chromAt(index);
+  String chrom(PoolValues values) {
+    return (String) requireNonNull(values.get(Field.CHROM, bins.chroms, bins.chrom.get(index)));
   }
 
   long detailAt(int detail, int region) {
@@ -105,7 +110,7 @@ public final class RegionList {
     if (size <= SHORT_LIST) {
       return 0;
     }
-    return firstStartingFrom(Math.max(window.minStart(), window.minEnd() - block.length.ceiling()));
+    return firstStartingFrom(Math.max(window.minStart(), window.minEnd() - block.length.most()));
   }
 
   int firstStartingFrom(long position) {
@@ -129,9 +134,8 @@ public final class RegionList {
 
   ListHead head(int family, Section section) {
     return new ListHead(
-        new ListHead.Key(
-            family, section.number() == 1, section.track(), sample(), generation(), ordinal()),
-        new ListHead.Place(block.chromOf(index), binStart, binEnd(), (int) block.halo.get(index)),
+        new ListHead.Key(family, section.track(), sample(), generation(), ordinal()),
+        new ListHead.Place(bins.chromOf(index), binStart, binEnd(), (int) bins.halo.get(index)),
         FarRegions.of(this),
         size);
   }

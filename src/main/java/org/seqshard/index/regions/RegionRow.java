@@ -29,7 +29,7 @@ final class RegionRow extends Row {
   public @Nullable Object value(Field field) {
     return switch (field) {
       case TRACK -> track.name();
-      case CHROM -> values.get(field, list.block().pool, list.chromAt());
+      case CHROM -> list.chrom(values);
       case NAME, TYPE, SCORE, ATTRIBUTES ->
           values.get(
               field, list.block().pool, list.detailAt(StoredRegion.DETAILS.indexOf(field), region));

@@ -58,7 +58,7 @@ public final class RegionScan {
     RowCollector rows = RowCollector.of(scan, sink);
     for (RegionIndex range : ranges) {
       if (scan.getLabelsCount() > 0) {
-        Labels.find(scan, range, rows);
+        LabelBlocks.find(scan, range, rows);
         continue;
       }
       new RegionScan(scan, range, rows, cancellation).read(scan);
@@ -98,7 +98,7 @@ public final class RegionScan {
       int last = lastOfRun(first, block);
       left.load(block, first, last);
       if (join != null) {
-        join(family, left, first, last, join);
+        join(family, left, block, first, last, join);
       } else {
         list(left);
       }
@@ -130,14 +130,20 @@ public final class RegionScan {
     }
   }
 
-  private void join(int family, UnpackedLists left, int first, int last, RegionJoin join) {
+  private void join(
+      int family, UnpackedLists left, Block leftBlock, int first, int last, RegionJoin join) {
     for (UnpackedLists right : rights) {
       for (int number = 0; number < right.track.enter(family); number++) {
         Block block = right.track.block(number, first, last);
-        if (block != null) {
-          right.load(block, first, last);
-          join.run(left, right);
+        if (block == null) {
+          continue;
         }
+        if (block.sharesBinsWith(leftBlock)) {
+          right.loadBeside(left, block, first, last);
+        } else {
+          right.load(block, first, last);
+        }
+        join.run(left, right);
       }
     }
   }

@@ -1,70 +1,72 @@
 package org.seqshard.index.regions;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.index.filter.FieldBytes;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.store.FileOutput;
 
 /**
- * Writes a REGIONS file: lists in the order of their keys, in blocks. A block holds lists of one
- * family and track, so mostly the same stretch in many samples, whose numbers pack tightly and
- * whose names repeat.
+ * Writes the lists of a REGIONS file, in the order of their keys and in the frame of {@link
+ * SectionWriter}. A block holds lists of one family and track, so mostly the same stretch in many
+ * samples, whose numbers pack tightly and whose names repeat.
  *
  * <pre>
- * for each block
- *   pool       a zero byte for null, then chroms, names, types, scores and attributes as blobs
- *   details    table, a row a region: pool offsets of name, type, score and attributes
- *   beyond     table, a row a list: the numbers of Beyond, and the pool offsets of its names
- * for each block, section by section (see Section): its head, all that a track test or join reads
- *   header     offsets of pool and details (8 each); sizes of details and beyond, numbers of lists
- *              and of regions (4 each)
- *   regions    table, a row a region: start less the bin's start, length, strand
- *   lists      table, a row a list: sample, generation, ordinal, regions up to its end,
- *              chrom's pool offset, bin's start, bin's length, halo
- * for each block, in the same order: its entry in the directory
- *              family, first and last sample, head's size (4 each), head's offset (8)
- * for each section
- *              track, 1 for labels or else 0, offset of its first entry, number of entries
- * trailer      offset of the sections (8)
+ * body
+ *   pool     a zero byte for null, then names, types, scores and attributes as blobs
+ *   details  table, a row a region: pool offsets of name, type, score and attributes
+ *   beyond   table, a row a list: the numbers of FarRegions, and the pool offsets of its names
+ *   bins     table, a row a list: sample less the row, generation, bin's length, ordinal, chrom,
+ *            bin's start, halo; then a pool of chroms. Left out if the family has written the same.
+ * head, which with the bins is all that a track test or join reads
+ *   numbers  lists, regions; offset of the pool; bytes of pool, details and beyond; how far before
+ *            the end of those the bins are, and their bytes
+ *   lists    table, a row a list: its regions
+ *   regions  table, a row a region: start less the bin's start, length, strand
  * </pre>
  *
- * Tables are those of {@link PackedColumn}; varints and blobs those of {@link ByteWriter}.
+ * Tables are those of {@link ColumnWriter}; numbers and blobs those of {@link ByteWriter}.
  */
 final class RegionWriter {
+  static final int SECTION = 0;
+
   /**
    * Bounds what a look-up of one list must check, to some 6 microseconds. A list is never cut, so a
    * block may pass this by one list.
    */
-  private static final int BLOCK_ROWS = 1 << 14;
+  private static final int BLOCK_REGIONS = 1 << 14;
+
+  /** Sparse tracks reach this first, so their blocks end at the same bins and can share them. */
+  private static final int BLOCK_LISTS = 1 << 10;
+
+  /** Bounds the heap in a family of very many bins. */
+  private static final int MOST_SHARED_TABLES = 256;
 
   private final FileOutput out;
-  private final SectionWriter heads;
+  private final SectionWriter sections;
   private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
   private final LongArrayList[] beyond = columns(FarRegions.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
-  private final LongArrayList[] lists = columns(Block.LIST_COLUMNS);
+  private final LongArrayList[] bins = columns(BinTable.COLUMNS);
+  private final LongArrayList sizes = new LongArrayList();
+  private final ByteWriter chroms = new ByteWriter();
+  private final Map<String, Integer> chromOffsets = new HashMap<>();
+  private final Map<ByteString, Long> binTables = new HashMap<>();
   private final ByteWriter bytes = new ByteWriter();
+  private final ColumnWriter tables = new ColumnWriter(bytes);
   private @Nullable OpenBlock open;
+  private int lastSample;
 
   /** The block being written, and the key of its first list. */
-  private record OpenBlock(ListHead.Key key, PoolWriter pool) {
-    boolean takes(ListHead.Key other) {
-      return key.family() == other.family()
-          && key.labels() == other.labels()
-          && key.track().equals(other.track());
-    }
-  }
+  private record OpenBlock(ListHead.Key key, PoolWriter pool) {}
 
-  RegionWriter(SectionWriter heads) {
-    this.out = heads.bodies();
-    this.heads = heads;
+  RegionWriter(SectionWriter sections) {
+    this.out = sections.bodies();
+    this.sections = sections;
   }
 
   private static LongArrayList[] columns(int count) {
@@ -77,11 +79,7 @@ final class RegionWriter {
   void add(ListHead head, ListCursor cursor) {
     ListHead.Key key = head.key();
     ListHead.Place place = head.place();
-    if (open == null || !open.takes(key) || regions[0].size() + lists[0].size() > BLOCK_ROWS) {
-      endBlock();
-      open = new OpenBlock(key, new PoolWriter(out));
-    }
-    PoolWriter pool = open.pool();
+    PoolWriter pool = blockFor(key).pool();
     for (int i = 0; i < head.size(); i++) {
       StoredRegion region = cursor.nextRegion();
       append(
@@ -95,15 +93,40 @@ final class RegionWriter {
       beyond[FarRegions.NUMBERS + slot].add(pool.add(head.beyond().names()[slot]));
     }
     append(
-        lists,
-        key.sample(),
+        bins,
+        key.sample() - sizes.size(),
         key.generation(),
-        key.ordinal(),
-        regions[0].size(),
-        pool.add(FieldBytes.encode(place.chrom())),
-        place.start(),
         place.end() - place.start(),
+        key.ordinal(),
+        chromOffsets.computeIfAbsent(place.chrom(), this::addChrom),
+        place.start(),
         place.halo());
+    sizes.add(head.size());
+    lastSample = key.sample();
+  }
+
+  private OpenBlock blockFor(ListHead.Key key) {
+    boolean sameFamily = open != null && open.key().family() == key.family();
+    if (open == null
+        || !sameFamily
+        || !open.key().track().equals(key.track())
+        || sizes.size() == BLOCK_LISTS
+        || regions[0].size() > BLOCK_REGIONS) {
+      endBlock();
+      if (!sameFamily) {
+        binTables.clear();
+      }
+      chroms.clear().blob(null);
+      chromOffsets.clear();
+      open = new OpenBlock(key, new PoolWriter(out));
+    }
+    return open;
+  }
+
+  private int addChrom(String chrom) {
+    int offset = chroms.size();
+    chroms.text(chrom);
+    return offset;
   }
 
   private static void append(LongArrayList[] table, long... row) {
@@ -112,31 +135,54 @@ final class RegionWriter {
     }
   }
 
-  private void endBlock() {
+  /** Call it after the last list. */
+  void endBlock() {
     if (open == null) {
       return;
     }
-    int lastSample = (int) lists[0].get(lists[0].size() - 1);
-    var header = ByteBuffer.allocate(Block.HEADER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    header.putLong(open.pool().start()).putLong(out.position());
-    for (LongArrayList[] columns : List.of(details, beyond)) {
-      MemorySegment table = PackedColumn.takeTable(columns);
-      header.putInt((int) table.byteSize());
-      out.write(table);
-    }
-    header.putInt(lists[0].size()).putInt(regions[0].size());
-    bytes.clear().raw(MemorySegment.ofArray(header.array()));
-    bytes.raw(PackedColumn.takeTable(regions)).raw(PackedColumn.takeTable(lists));
+    long poolAt = open.pool().start();
+    long poolBytes = out.position() - poolAt;
+    int detailsBytes = writeTable(details);
+    int beyondBytes = writeTable(beyond);
+    long endAt = out.position();
+    bytes.clear();
+    tables.takeTable(bins);
+    int binsBytes = bytes.raw(chroms.segment()).size();
+    long binsAt = writeUnlessWritten(bytes.toArray());
+    bytes.clear().number(sizes.size()).number(regions[0].size());
+    bytes.number(poolAt).number(poolBytes).number(detailsBytes).number(beyondBytes);
+    bytes.number(endAt - binsAt).number(binsBytes);
+    tables.takeTable(sizes);
+    tables.takeTable(regions);
     ListHead.Key key = open.key();
-    heads.add(
-        new SectionWriter.Name(key.track(), key.labels() ? 1 : 0),
+    sections.add(
+        new SectionWriter.Name(key.track(), SECTION),
         key.family(),
         key.sample(),
         lastSample,
         bytes.segment());
   }
 
-  void finish() {
-    endBlock();
+  private int writeTable(LongArrayList[] columns) {
+    bytes.clear();
+    tables.takeTable(columns);
+    out.write(bytes.segment());
+    return bytes.size();
+  }
+
+  private long writeUnlessWritten(byte[] binTable) {
+    // Constant columns read the same for any number of rows.
+    ByteString content =
+        ByteString.copyFromUtf8(sizes.size() + " ").concat(ByteString.copyFrom(binTable));
+    Long written = binTables.get(content);
+    if (written != null) {
+      return written;
+    }
+    long at = out.position();
+    out.write(binTable);
+    if (binTables.size() < MOST_SHARED_TABLES) {
+      binTables.put(content, at);
+    }
+    return at;
   }
 }

@@ -1,10 +1,7 @@
 package org.seqshard.index.regions;
 
-import static org.seqshard.index.store.FileFormat.BYTE;
-
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bin;
@@ -13,6 +10,7 @@ import org.seqshard.index.spill.Bisect;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.spill.RecordSorter;
+import org.seqshard.index.store.BitPacking;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.StoredFile;
 
@@ -21,21 +19,23 @@ import org.seqshard.index.store.StoredFile;
  *
  * <pre>
  * lists    by family, its lists of labels last, in the encodings of ByteWriter:
- *            family, 0, ordinal, place, Beyond, size, then the regions by start; or
- *            family, 1, ordinal, size, then entries of Labels (8 each)
- * offsets  of each list and of the end of the last (8 each)
- * count    of lists (4)
+ *            family, ordinal plus one, place, FarRegions, size, then the regions by start; or
+ *            family, 0, size, then entries of Labels, each less the one before
+ * offsets  of each list and of the end of the last, bit-packed
+ * trailer  the bits of an offset, and the number of lists (4 each)
  * </pre>
  */
 public final class StagedTrack {
   private final StoredFile file;
   private final int lists;
+  private final BitPacking packing;
   private final long offsetsAt;
 
   public StagedTrack(StoredFile file) {
     this.file = file;
     this.lists = file.readInt(file.size() - Integer.BYTES);
-    this.offsetsAt = file.size() - Integer.BYTES - (lists + 1L) * Long.BYTES;
+    this.packing = new BitPacking(0, file.readInt(file.size() - 2 * Integer.BYTES));
+    this.offsetsAt = file.size() - 2 * Integer.BYTES - packing.bytes(lists + 1);
   }
 
   /** The lists of the families from low to high - 1, as bytes that need nothing else to be read. */
@@ -53,7 +53,9 @@ public final class StagedTrack {
   }
 
   private long offset(long list) {
-    return file.readLong(offsetsAt + list * Long.BYTES);
+    long bit = list * packing.bits();
+    return file.readLong(offsetsAt + bit / Byte.SIZE) >>> (bit % Byte.SIZE)
+        & BitPacking.mask(packing.bits());
   }
 
   /** The sorter holds each list's regions, under the file order of its bin. */
@@ -66,7 +68,7 @@ public final class StagedTrack {
     for (Bin bin : lists) {
       writeLabels(labels, bin.key(), offsets, out);
       offsets.add(out.position());
-      plan.place(bin).writeTo(bytes.clear().number(bin.key()).number(0).number(bin.ordinal()));
+      plan.place(bin).writeTo(bytes.clear().number(bin.key()).number(bin.ordinal() + 1L));
       plan.beyond(bin).writeTo(bytes);
       int size = plan.size(bin);
       out.write(bytes.number(size).segment());
@@ -76,54 +78,55 @@ public final class StagedTrack {
     }
     writeLabels(labels, Candidate.KEYS, offsets, out);
     offsets.add(out.position());
-    Arrays.stream(offsets.toArray()).forEach(out::writeLong);
+    var packing = BitPacking.of(offsets);
+    packing.write(offsets, out);
+    out.writeInt(packing.bits());
     out.writeInt(offsets.size() - 1);
   }
 
   private static void writeLabels(
       LabelSorter labels, int belowKey, LongArrayList offsets, FileOutput out) {
-    for (int ordinal = 0, last = -1; labels.nextKey() < belowKey; ) {
-      int key = labels.nextKey();
-      ordinal = key == last ? ordinal + 1 : 0;
-      last = key;
+    while (labels.nextKey() < belowKey) {
+      var bytes = new ByteWriter().number(labels.nextKey()).number(0);
       long[] entries = labels.nextList();
+      bytes.number(entries.length);
+      for (int i = 0; i < entries.length; i++) {
+        bytes.number(entries[i] - (i == 0 ? 0 : entries[i - 1]));
+      }
       offsets.add(out.position());
-      out.write(
-          new ByteWriter().number(key).number(1).number(ordinal).number(entries.length).segment());
-      Arrays.stream(entries).forEach(out::writeLong);
+      out.write(bytes.segment());
     }
   }
 
-  static ListCursor cursor(TrackSlice slice) {
+  /** Hands the slice's labels to the writer as it comes to them. */
+  static ListCursor cursor(TrackSlice slice, LabelWriter labels) {
     var in = new ByteReader(slice.bytes(), 0);
+    LabelWriter.Owner owner = labels.owner(slice.track(), slice.sample(), slice.generation());
     return new ListCursor() {
-      private boolean labels;
-
       @Override
       public @Nullable ListHead nextList() {
-        if (!in.hasMore()) {
-          return null;
+        while (in.hasMore()) {
+          int family = in.smallNumber();
+          int ordinal = in.smallNumber() - 1;
+          if (ordinal >= 0) {
+            var key =
+                new ListHead.Key(
+                    family, slice.track(), slice.sample(), slice.generation(), ordinal);
+            return new ListHead(
+                key, ListHead.Place.read(in), FarRegions.read(in), in.smallNumber());
+          }
+          long entry = 0;
+          for (int left = in.smallNumber(); left > 0; left--) {
+            entry += in.number();
+            labels.add(owner, entry);
+          }
         }
-        int family = in.smallNumber();
-        labels = in.number() == 1;
-        var key =
-            new ListHead.Key(
-                family,
-                labels,
-                slice.track(),
-                slice.sample(),
-                slice.generation(),
-                in.smallNumber());
-        return labels
-            ? new ListHead(key, ListHead.Place.NOWHERE, FarRegions.NOTHING, in.smallNumber())
-            : new ListHead(key, ListHead.Place.read(in), FarRegions.read(in), in.smallNumber());
+        return null;
       }
 
       @Override
       public StoredRegion nextRegion() {
-        return labels
-            ? StoredRegion.named(in.raw(Long.BYTES).toArray(BYTE))
-            : StoredRegion.read(in);
+        return StoredRegion.read(in);
       }
     };
   }

@@ -28,13 +28,6 @@ public record StoredRegion(long start, long end, int strand, byte[] @Nullable []
     return new StoredRegion(region.start(), region.end(), region.strand().code(), details);
   }
 
-  /** An empty region that only carries these bytes as its name. */
-  static StoredRegion named(byte[] name) {
-    byte[] @Nullable [] details = new byte[DETAILS.size()][];
-    details[NAME] = name;
-    return new StoredRegion(0, 0, 0, details);
-  }
-
   byte @Nullable [] name() {
     return details[NAME];
   }

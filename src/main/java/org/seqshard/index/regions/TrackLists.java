@@ -50,7 +50,9 @@ final class TrackLists {
     this.cancellation = cancellation;
     this.cursors =
         index.cursors(
-            section -> section.number() == 0 && section.track().equals(choice.getTrack()));
+            section ->
+                section.number() == RegionWriter.SECTION
+                    && section.track().equals(choice.getTrack()));
     this.choice = choice;
     this.samples = samples;
     this.isUseless = isUseless;
@@ -71,12 +73,7 @@ final class TrackLists {
 
   /** The lowest family from this one on that has a block, or {@link Candidate#KEYS}. */
   int nextFamily(int from) {
-    int next = Candidate.KEYS;
-    for (BlockCursor cursor : cursors) {
-      cursor.seek(from);
-      next = Math.min(next, cursor.family());
-    }
-    return next;
+    return BlockCursor.nextFamily(cursors, from);
   }
 
   /** Moves to the family, and says how many of its blocks may hold one of the samples. */
@@ -131,7 +128,7 @@ final class TrackLists {
     for (int number = 0; number < enter(family); number++) {
       Block block = block(number, firstSample, lastSample);
       for (int i = 0; block != null && i < block.lists; i++) {
-        if (shows((int) block.sample.get(i), (int) block.generation.get(i))) {
+        if (shows(block.bins().sample(i), (int) block.bins().generation.get(i))) {
           list.moveTo(block, i);
           visitor.accept(list);
         }
@@ -150,29 +147,15 @@ final class TrackLists {
       if (block == null) {
         continue;
       }
-      if (moveIfSought(block, block.guess(sample))) {
-        return true;
-      }
-      for (int i = block.firstListFrom(sample);
-          i < block.lists && block.sample.get(i) == sample;
-          i++) {
-        if (moveIfSought(block, i)) {
+      BinTable bins = block.bins();
+      for (int i = block.firstListFrom(sample); i < block.lists && bins.sample(i) == sample; i++) {
+        if (bins.ordinal.get(i) == ordinal && shows(sample, (int) bins.generation.get(i))) {
+          list.moveTo(block, i);
           return true;
         }
       }
     }
     return false;
-  }
-
-  private boolean moveIfSought(Block block, int index) {
-    if (block.sample.get(index) != sample
-        || block.ordinal.get(index) != ordinal
-        || !shows(sample, (int) block.generation.get(index))) {
-      return false;
-    }
-    block.remember(index, sample);
-    list.moveTo(block, index);
-    return true;
   }
 
   boolean shows(int owner, int stored) {

@@ -17,22 +17,23 @@ final class UnpackedLists {
   final TrackLists track;
   int lists;
   long[] samples = {};
-  long[] ordinals = {};
   long[] binLengths = {};
   long[] starts = {};
   long[] ends = {};
 
   private final @Nullable RowFilter filter;
   private final RegionRow row;
-  private long[] regionsUpTo = {};
+  private long[] ownSamples = {};
+  private long[] ownBinLengths = {};
+  private long[] sizes = {};
 
   /** For each list, and one more: a list's regions end where the next list's begin. */
   private int[] firstRegions = {};
 
-  private int longestList;
   private boolean readsAll;
   private byte[] verdicts = {};
   private Block block;
+  private BinTable bins;
   private int firstList;
   private int firstRegion;
   private int rowList;
@@ -46,26 +47,39 @@ final class UnpackedLists {
 
   /** Takes the lists of the samples from firstSample to lastSample. */
   void load(Block block, int firstSample, int lastSample) {
-    this.block = block;
-    rowList = -1;
+    BinTable bins = block.bins();
     firstList = block.firstListFrom(firstSample);
     lists = block.firstListFrom(lastSample + 1) - firstList;
-    samples = block.sample.unpack(firstList, lists, samples);
-    ordinals = block.ordinal.unpack(firstList, lists, ordinals);
-    binLengths = block.binLength.unpack(firstList, lists, binLengths);
+    samples = ownSamples = bins.sampleLessRow.unpack(firstList, lists, ownSamples);
+    for (int list = 0; list < lists; list++) {
+      samples[list] += firstList + list;
+    }
+    binLengths = ownBinLengths = bins.length.unpack(firstList, lists, ownBinLengths);
+    loadRegions(block, bins, firstSample, lastSample);
+  }
+
+  /** Like {@link #load}, for a block that has the same bins as that of another run. */
+  void loadBeside(UnpackedLists other, Block block, int firstSample, int lastSample) {
+    firstList = other.firstList;
+    lists = other.lists;
+    samples = other.samples;
+    binLengths = other.binLengths;
+    loadRegions(block, other.bins, firstSample, lastSample);
+  }
+
+  private void loadRegions(Block block, BinTable bins, int firstSample, int lastSample) {
+    this.block = block;
+    this.bins = bins;
+    rowList = -1;
     firstRegion = block.firstRegion(firstList);
     if (firstRegions.length <= lists) {
       firstRegions = new int[samples.length + 1];
     }
-    regionsUpTo = block.regionsUpTo.unpack(firstList, lists, regionsUpTo);
-    int longest = 0;
-    for (int list = 0, first = 0; list < lists; list++) {
-      int end = (int) regionsUpTo[list] - firstRegion;
-      longest = Math.max(longest, end - first);
+    sizes = block.size.unpack(firstList, lists, sizes);
+    for (int list = 0, end = 0; list < lists; list++) {
+      end += (int) sizes[list];
       firstRegions[list + 1] = end;
-      first = end;
     }
-    longestList = longest;
     readsAll = showsAll(firstSample, lastSample);
     int regions = firstRegions[lists];
     starts = block.startInBin.unpack(firstRegion, regions, starts);
@@ -80,8 +94,8 @@ final class UnpackedLists {
   }
 
   private boolean showsAll(int firstSample, int lastSample) {
-    if (block.generation.least() == block.generation.ceiling()) {
-      return track.showsAll(firstSample, lastSample, (int) block.generation.least());
+    if (bins.generation.least() == bins.generation.most()) {
+      return track.showsAll(firstSample, lastSample, (int) bins.generation.least());
     }
     for (int list = 0; list < lists; list++) {
       if (!shows(list)) {
@@ -92,7 +106,7 @@ final class UnpackedLists {
   }
 
   private boolean shows(int list) {
-    return track.shows((int) samples[list], (int) block.generation.get(firstList + list));
+    return track.shows((int) samples[list], (int) bins.generation.get(firstList + list));
   }
 
   int firstRegionOf(int list) {
@@ -100,7 +114,7 @@ final class UnpackedLists {
   }
 
   int longestList() {
-    return longestList;
+    return (int) block.size.most();
   }
 
   boolean isFiltered() {
@@ -113,16 +127,17 @@ final class UnpackedLists {
   }
 
   boolean readsAllOfTheSameBinsAs(UnpackedLists other) {
-    return readsAll
-        && other.readsAll
-        && Arrays.equals(samples, 0, lists, other.samples, 0, other.lists)
-        && Arrays.equals(ordinals, 0, lists, other.ordinals, 0, other.lists);
+    return readsAll && other.readsAll && block.sharesBinsWith(other.block);
+  }
+
+  int ordinal(int list) {
+    return (int) bins.ordinal.get(firstList + list);
   }
 
   /** The list that is read of a bin, or -1. Any lists of its sample begin at the one given. */
   int find(int from, long sample, long ordinal) {
     for (int list = from; list < lists && samples[list] == sample; list++) {
-      if (ordinals[list] == ordinal && isRead(list)) {
+      if (ordinal(list) == ordinal && isRead(list)) {
         return list;
       }
     }
@@ -150,7 +165,7 @@ final class UnpackedLists {
       track.list().moveTo(block, firstList + list);
       row.family = track.family();
       row.sample = (int) samples[list];
-      row.ordinal = (int) ordinals[list];
+      row.ordinal = ordinal(list);
     }
     return row;
   }

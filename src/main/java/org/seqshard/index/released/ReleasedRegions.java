@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.regions.FarRegions;
+import org.seqshard.index.regions.LabelWriter;
 import org.seqshard.index.regions.ListCursor;
 import org.seqshard.index.regions.ListHead;
 import org.seqshard.index.regions.Retained;
@@ -56,6 +57,7 @@ public final class ReleasedRegions implements ListCursor {
   private final MemorySegment bytes;
   private final BlockCursor blocks;
   private final Retained retained;
+  private final LabelWriter labels;
 
   private int family;
   private long poolAt;
@@ -68,20 +70,22 @@ public final class ReleasedRegions implements ListCursor {
   private int nextRegion;
   private long binStart;
 
-  private ReleasedRegions(MemorySegment bytes, Section section, Retained retained) {
+  private ReleasedRegions(
+      MemorySegment bytes, Section section, Retained retained, LabelWriter labels) {
     this.bytes = bytes;
     this.blocks = new BlockCursor(section);
     this.retained = retained;
+    this.labels = labels;
   }
 
-  public static Stream<ListCursor> cursors(StoredFile file, Retained retained) {
+  public static Stream<ListCursor> cursors(StoredFile file, Retained retained, LabelWriter labels) {
     MemorySegment bytes = file.readAll();
     Stream.Builder<ListCursor> cursors = Stream.builder();
     for (ByteReader in = Section.trailer(file); in.hasMore(); ) {
       var section =
           new Section(
               file, in.text(), in.smallNumber(), ByteString.EMPTY, in.number(), in.smallNumber());
-      cursors.add(new ReleasedRegions(bytes, section, retained));
+      cursors.add(new ReleasedRegions(bytes, section, retained, labels));
     }
     return cursors.build();
   }
@@ -92,10 +96,23 @@ public final class ReleasedRegions implements ListCursor {
       int list = nextList++;
       if (retained.test(
           blocks.section.track(), (int) lists[0].get(list), (int) lists[1].get(list))) {
-        return head(list);
+        ListHead head = head(list);
+        if (blocks.section.number() == 0) {
+          return head;
+        }
+        copyLabels(head);
       }
     }
     return null;
+  }
+
+  /** Each entry of a list of labels is the name of an empty region. */
+  private void copyLabels(ListHead list) {
+    var owner = labels.owner(list.key().track(), list.key().sample(), list.key().generation());
+    for (int i = 0; i < list.size(); i++) {
+      labels.add(
+          owner, MemorySegment.ofArray(requireNonNull(nextRegion().details()[0])).get(LONG, 0));
+    }
   }
 
   private boolean openBlock() {
@@ -144,7 +161,6 @@ public final class ReleasedRegions implements ListCursor {
     return new ListHead(
         new ListHead.Key(
             family,
-            blocks.section.number() == 1,
             blocks.section.track(),
             (int) lists[0].get(list),
             (int) lists[1].get(list),

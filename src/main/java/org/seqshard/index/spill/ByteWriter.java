@@ -19,6 +19,10 @@ public final class ByteWriter {
     return this;
   }
 
+  public int size() {
+    return size;
+  }
+
   /** What has been written, valid until the next write. */
   public MemorySegment segment() {
     return MemorySegment.ofArray(bytes).asSlice(0, size);
@@ -46,11 +50,24 @@ public final class ByteWriter {
 
   /** The length plus one, or zero for null, and then the bytes. */
   public ByteWriter blob(byte @Nullable [] blob) {
-    return blob == null ? number(0) : number(blob.length + 1L).raw(MemorySegment.ofArray(blob));
+    return blob == null ? number(0) : number(blob.length + 1L).raw(blob);
+  }
+
+  private ByteWriter raw(byte[] source) {
+    reserve(source.length);
+    System.arraycopy(source, 0, bytes, size, source.length);
+    size += source.length;
+    return this;
   }
 
   public ByteWriter text(@Nullable String text) {
     return blob(text == null ? null : text.getBytes(UTF_8));
+  }
+
+  public ByteWriter raw(byte value) {
+    reserve(1);
+    bytes[size++] = value;
+    return this;
   }
 
   public ByteWriter raw(MemorySegment source) {

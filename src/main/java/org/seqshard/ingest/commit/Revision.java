@@ -196,6 +196,7 @@ final class Revision {
     return TrackRecord.newBuilder()
         .setGeneration(generation)
         .setRegions(upload.getRegions())
+        .setLabelled(true)
         .setLongestRegion(upload.getLongestRegion())
         .setDigest(upload.getDigest())
         .build();

@@ -80,7 +80,10 @@ record NarrowingEngine(Engine shards, FamilyFinder finder) implements Engine {
   private Optional<int[]> byNames(Scan scan, Source side) {
     return Conjuncts.allowed(side.getFilter(), Field.NAME)
         .filter(names -> names.size() <= MAX_LABELS)
-        .filter(_ -> largest(side, Dataset.Track::mostRegions) <= Labels.MAX_NAMED_REGIONS)
+        .filter(
+            _ ->
+                side.getRegions().getTracksList().stream()
+                    .allMatch(t -> dataset().track(t).labelled()))
         .map(names -> lookUp(scan, side, names.stream().map(Labels::ofName).toList()));
   }
 

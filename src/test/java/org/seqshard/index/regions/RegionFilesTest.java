@@ -162,9 +162,9 @@ class RegionFilesTest {
   }
 
   @Test
-  void largestTrackThatGatewaysLookUpByNameHasLabels() {
+  void largeTrackHasLabels() {
     List<Region> regions = new ArrayList<>(List.of(region(LENGTH, LENGTH, "first")));
-    regions.addAll(Collections.nCopies(Labels.MAX_NAMED_REGIONS - 1, region(0, 1, "other")));
+    regions.addAll(Collections.nCopies(140_000, region(0, 1, "other")));
 
     StoredFile file = build(List.of(regions));
 
