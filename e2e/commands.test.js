@@ -82,6 +82,9 @@ test("a load goes on while a node is paused, and loading again adds nothing", as
   const env = { SEQSHARD_URL: url, SEQSHARD_TOKEN: token };
   assert.equal(await succeed(launcher, ["load", "added.tsv"], env), "version 2\n");
   assert.equal(await seqshard("export", "added"), fasta);
+  assert.equal(await seqshard("export", "added", "chr1:8-1,000"), ">chr1:8-16\nGAnnnACGT\n");
+  await assert.rejects(seqshard("export", "added", "chr1:0-5"), /run from 1 to 16/);
+  await assert.rejects(seqshard("export", "added", "chr:1-5"), /Did you mean "chr1"/);
   assert.equal(
     await seqshard("reference", "added.tsv", HITS),
     await seqshard("query", `${HITS} AND sample = 'added'`),

@@ -108,7 +108,9 @@ paths:
   /v1/fasta:
     get:
       summary: Export a sample's FASTA
-      parameters: [{ name: sample, in: query, required: true, schema: { type: string } }]
+      parameters:
+        - { name: sample, in: query, required: true, schema: { type: string } }
+        - { name: region, in: query, schema: { type: string }, description: "Only chrom, or chrom:start-end counted from 1" }
       responses:
         "200": { description: Every header and letter as loaded, content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Failure" }

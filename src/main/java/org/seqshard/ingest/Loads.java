@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
@@ -221,8 +222,8 @@ public final class Loads implements AutoCloseable {
   }
 
   /** Writes a sample's FASTA file. Asks for the stream only once the sample has been found. */
-  public void exportGenome(String sample, Supplier<OutputStream> out) {
-    exports.write(sample, out);
+  public void exportGenome(String sample, @Nullable String region, Supplier<OutputStream> out) {
+    exports.write(sample, region, out);
   }
 
   @Override

@@ -280,7 +280,7 @@ public final class LoadCluster implements AutoCloseable {
     for (SampleInput sample : samples) {
       String fasta = unwrapped(read(sample.fasta(), LoadCluster::text));
       var exported = new ByteArrayOutputStream();
-      node.loads.exportGenome(sample.name(), () -> exported);
+      node.loads.exportGenome(sample.name(), null, () -> exported);
       assertEquals(fasta, unwrapped(exported.toString(UTF_8)));
       assertEquals(sample.tags(), state.dataset().sample(sample.name()).getTagsList());
       for (int at = 0; at + 24 < fasta.length(); at += 211) {

@@ -3,6 +3,7 @@ package org.seqshard.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import com.google.common.base.Splitter;
 import io.grpc.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -87,12 +91,14 @@ class StoredClusterTest {
       node.join();
 
       assertFalse(node.catalog().current().awaitsMigration());
+      assertEquals(30, client.versions().days());
       assertAnswers(client, "first", samples("version-1"));
       assertAnswers(client, "4", samples("version-4"));
       for (SampleInput sample : samples("version-4")) {
         assertEquals(
             Files.readString(STORED.resolve("inputs").resolve(sample.fasta().name())),
             client.send(Call.get("/v1/fasta").with("sample", sample.name())).text());
+        assertPartsOfContigsAreExported(client, sample.name());
       }
       assertEquals(
           List.of(),
@@ -106,6 +112,21 @@ class StoredClusterTest {
           new Outcome(5, true), Loader.amend(client, List.of(tracks), false, Progress.SILENT));
       assertEquals(new Outcome(6, true), Loader.load(client, later, true, Progress.SILENT));
       assertAnswers(client, "6", later);
+    }
+  }
+
+  /** These samples have one spelling for the whole genome, in their directories. */
+  private static void assertPartsOfContigsAreExported(Client client, String sample) {
+    Supplier<Call> export = () -> Call.get("/v1/fasta").with("sample", sample);
+    for (String contig :
+        Splitter.on('>').omitEmptyStrings().split(client.send(export.get()).text())) {
+      String letters = contig.lines().skip(1).collect(Collectors.joining());
+      int start = letters.length() / 3;
+      if (start > 0) {
+        String region = "%s:%d-999999".formatted(contig.split("\\s", 2)[0], start + 1);
+        Stream<String> lines = client.send(export.get().with("region", region)).text().lines();
+        assertEquals(letters.substring(start), lines.skip(1).collect(Collectors.joining()));
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package org.seqshard.common.engine;
 
 import java.util.BitSet;
 import java.util.List;
+import org.seqshard.common.Locus;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.wire.Scan;
 
@@ -22,6 +23,12 @@ public interface Engine {
    * @param likely the samples to look in first
    */
   void requireChroms(List<String> chroms, BitSet likely);
+
+  /**
+   * The forward strand of each stretch, as far as its contig goes: A, C, G and T, and N for any
+   * other letter but U.
+   */
+  List<String> sequences(List<Locus> stretches);
 
   /** How the scan would run: the choice made, its estimates and the ranges it reads. */
   String explain(Scan scan);

@@ -1,5 +1,6 @@
 package org.seqshard.index.bins;
 
+import com.google.common.collect.Lists;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,19 @@ public final class Directory {
   private final long spellingOffset;
 
   /** The bins are in order of position. Headers can be long, and so stay outside the heap. */
-  public record Contig(String name, long length, List<Bin> bins, long headerOffset) {}
+  public record Contig(String name, long length, List<Bin> bins, long headerOffset) {
+    /** The bins that hold any position from start to end - 1. */
+    public List<Bin> binsWith(long start, long end) {
+      return start < Math.min(end, length)
+          ? bins.subList(binAt(start), binAt(end - 1) + 1)
+          : List.of();
+    }
+
+    private int binAt(long position) {
+      int found = Collections.binarySearch(Lists.transform(bins, Bin::start), position);
+      return found < 0 ? -found - 2 : found;
+    }
+  }
 
   /** The bytes must stay readable for as long as the directory is used to export. */
   public static Directory read(MemorySegment bytes) {

@@ -95,8 +95,13 @@ final class Spelling {
       adopt(FIRST_STYLE);
     }
 
+    Reader skipTo(long later) {
+      position = later;
+      return this;
+    }
+
     byte next(int base) {
-      while (position == changes.nextPosition) {
+      while (position >= changes.nextPosition) {
         changes.advance();
         adopt(changes.style);
       }

@@ -3,6 +3,7 @@ package org.seqshard.ingest.export;
 import java.io.OutputStream;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
@@ -24,7 +25,8 @@ public final class Exports {
     this.parts = parts;
   }
 
-  public void write(String name, Supplier<OutputStream> out) {
+  /** All of the FASTA if no region is named. */
+  public void write(String name, @Nullable String region, Supplier<OutputStream> out) {
     if (!places.tryAcquire()) {
       throw new SeqshardException(
           ErrorCode.OVERLOADED, "This node is busy with other exports. Try again, or try another.");
@@ -32,7 +34,7 @@ public final class Exports {
     try (StateHold pin = catalog.pin()) {
       SampleRecord sample = pin.state().dataset().sample(name);
       try (var _ = ContigRoom.of(sample.getContigs())) {
-        new StoredSample(catalog, parts, pin.state(), sample.getId()).export(out);
+        new StoredSample(catalog, parts, pin.state(), sample.getId()).export(region, out);
       }
     } finally {
       places.release();

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
@@ -61,22 +62,31 @@ public final class StoredSample {
   }
 
   /** Opens the stream only once the directory has been read. */
-  void export(Supplier<OutputStream> out) {
+  void export(@Nullable String region, Supplier<OutputStream> out) {
     var _ =
         withDirectory(
             directory -> {
-              Iterator<BinText> texts =
-                  Iterators.concat(
-                      Iterators.transform(
-                          Lists.partition(directory.bins(), BINS_A_ROUND).iterator(),
-                          bins -> texts(bins).iterator()));
               try {
-                FastaExport.write(directory, texts, out.get());
+                if (region == null) {
+                  FastaExport.write(directory, inRounds(directory.bins()), out.get());
+                } else {
+                  Window window = Window.parse(region, directory);
+                  Iterator<BinText> texts =
+                      inRounds(window.contig().binsWith(window.start(), window.end()));
+                  new FastaExport(directory, texts, out.get())
+                      .write(window.name(), window.contig(), window.start(), window.end());
+                }
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
               return directory;
             });
+  }
+
+  private Iterator<BinText> inRounds(List<Bin> bins) {
+    return Iterators.concat(
+        Iterators.transform(
+            Lists.partition(bins, BINS_A_ROUND).iterator(), some -> texts(some).iterator()));
   }
 
   private <T> T withDirectory(Function<Directory, T> use) {

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.DoubleConsumer;
+import org.seqshard.common.Locus;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.GroupTotals;
 import org.seqshard.common.columns.RowSource;
@@ -23,9 +25,15 @@ public final class ClusterEngine implements Engine, FamilyFinder {
   private final ScanRunner runner;
   private final Directories directories;
   private final KnownChroms knownChroms;
+  private final Sequences sequences;
 
   ClusterEngine(
-      Dataset dataset, ScanRunner runner, Directories directories, KnownChroms knownChroms) {
+      Dataset dataset,
+      ScanRunner runner,
+      Directories directories,
+      KnownChroms knownChroms,
+      DoubleConsumer charge) {
+    this.sequences = new Sequences(dataset, directories, charge);
     this.knownChroms = knownChroms;
     this.dataset = dataset;
     this.runner = runner;
@@ -65,6 +73,11 @@ public final class ClusterEngine implements Engine, FamilyFinder {
   @Override
   public void requireChroms(List<String> chroms, BitSet likely) {
     knownChroms.require(chroms, likely, dataset, directories);
+  }
+
+  @Override
+  public List<String> sequences(List<Locus> stretches) {
+    return sequences.of(stretches);
   }
 
   @Override

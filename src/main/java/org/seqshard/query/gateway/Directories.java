@@ -83,11 +83,11 @@ record Directories(Layout layout, Scatter.Context context) {
         RangeWork.of(ShardRequest.newBuilder().setLocate(work), needs, 0), context, _ -> {});
   }
 
-  private static long number(RowBatch batch, int column, int row) {
+  static long number(RowBatch batch, int column, int row) {
     return ((Column.Longs) batch.columns().get(column)).values()[row];
   }
 
-  private static String text(RowBatch batch, int column, int row) {
+  static String text(RowBatch batch, int column, int row) {
     return (String) Objects.requireNonNull(batch.columns().get(column).get(row));
   }
 }

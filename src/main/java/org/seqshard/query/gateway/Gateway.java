@@ -72,7 +72,8 @@ public final class Gateway {
         new ScanRunner(
             layout, dataset, state.settings().getStride(), search, context, account::charge),
         new Directories(layout, context),
-        knownChroms);
+        knownChroms,
+        account::charge);
   }
 
   /**

@@ -56,6 +56,11 @@ public final class Loci implements LocusEngine {
   }
 
   @Override
+  public List<String> sequences(List<Locus> stretches) {
+    return workspace.shards().sequences(stretches);
+  }
+
+  @Override
   public String explain(Scan scan) {
     return Joins.forShards(scan, halo)
         .map(workspace.shards()::explain)

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.seqshard.common.Locus;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
@@ -50,6 +51,11 @@ record NarrowingEngine(Engine shards, FamilyFinder finder) implements Engine {
   @Override
   public void requireChroms(List<String> chroms, BitSet likely) {
     shards.requireChroms(chroms, likely);
+  }
+
+  @Override
+  public List<String> sequences(List<Locus> stretches) {
+    return shards.sequences(stretches);
   }
 
   @Override

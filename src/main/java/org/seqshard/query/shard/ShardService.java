@@ -175,6 +175,16 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
       case LOCATE ->
           ShardReply.newBuilder()
               .setRows(RowCodec.pack(Locator.locate(request.getLocate(), targets)));
+      case STRETCHES -> {
+        var reply = ShardReply.newBuilder();
+        effort.run(
+            () ->
+                reply.setRows(
+                    RowCodec.pack(
+                        StretchReader.answer(
+                            request.getStretches(), targets, replies.cancellation()))));
+        yield reply;
+      }
       case WORK_NOT_SET -> ShardReply.newBuilder();
     };
   }

@@ -90,6 +90,8 @@ public record IngestRoutes(Loads loads) {
 
   private void export(Exchange exchange) throws IOException {
     String sample = exchange.required("sample");
-    exchange.send("text/plain; charset=utf-8", out -> loads.exportGenome(sample, () -> out));
+    String region = exchange.parameter("region").orElse(null);
+    exchange.send(
+        "text/plain; charset=utf-8", out -> loads.exportGenome(sample, region, () -> out));
   }
 }

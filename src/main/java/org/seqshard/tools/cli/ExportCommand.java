@@ -3,6 +3,8 @@ package org.seqshard.tools.cli;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.Query;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -15,8 +17,15 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Print a sample's FASTA as it was loaded, or one of its tracks as BED.")
 final class ExportCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "SAMPLE", description = "The sample's name.")
+  @Parameters(index = "0", paramLabel = "SAMPLE", description = "The sample's name.")
   private String sample = "";
+
+  @Parameters(
+      index = "1",
+      arity = "0..1",
+      paramLabel = "CHROM[:START-END]",
+      description = "Print only this part of the FASTA, counted from 1.")
+  private @Nullable String region;
 
   @Option(
       names = "--track",
@@ -36,7 +45,12 @@ final class ExportCommand implements Callable<Integer> {
 
   private Call request() {
     if (track == null) {
-      return Call.get("/v1/fasta").with("sample", sample);
+      return Call.get("/v1/fasta").with("sample", sample).with("region", region);
+    }
+    if (region != null) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "--track prints a whole track. For part of one, query the table regions.");
     }
     String sql =
         """

@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,20 @@ public final class Reference implements LocusEngine {
         throw dataset.unknown("chrom", chrom, known);
       }
     }
+  }
+
+  @Override
+  public List<String> sequences(List<Locus> stretches) {
+    Map<Locus, String> found = new HashMap<>();
+    var bySample = List.copyOf(stretches.stream().collect(groupingBy(Locus::sample)).values());
+    InParallel.map(
+            bySample,
+            THREADS,
+            own ->
+                StretchCutter.cut(
+                    samples.get(dataset.sample(own.getFirst().sample()).getId()).input(), own))
+        .forEach(found::putAll);
+    return stretches.stream().map(stretch -> found.getOrDefault(stretch, "")).toList();
   }
 
   @Override

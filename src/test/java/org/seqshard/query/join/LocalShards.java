@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.Locus;
 import org.seqshard.common.Region;
 import org.seqshard.common.columns.GroupTotals;
 import org.seqshard.common.columns.RowBatch;
@@ -170,6 +171,11 @@ final class LocalShards implements Engine, FamilyFinder {
   @Override
   public void requireChroms(List<String> chroms, BitSet likely) {
     throw new UnsupportedOperationException("only SQL names chroms");
+  }
+
+  @Override
+  public List<String> sequences(List<Locus> stretches) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

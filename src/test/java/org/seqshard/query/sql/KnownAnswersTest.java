@@ -141,6 +141,8 @@ class KnownAnswersTest {
           SELECT string_agg(chrom, '/' ORDER BY chrom) IS NULL, string_agg(DISTINCT chrom, '/') IS NULL FROM regions WHERE chrom_start > 99 => true true
           SELECT sample, string_agg(strand, '' ORDER BY strand) FROM regions GROUP BY ROLLUP(sample) => A ++-; B .; null ++-.
           SELECT count(*) FILTER (WHERE mismatches = 1) FROM matches WHERE motif = 'ACG' AND mismatches <= 1 AND chrom IS NULL => 0
+          SELECT sequence_at(locus), sequence_at(locus, 9, 1), sequence_at(locus, -1, -2), sequence_at(locus, -9, 0) = '' FROM matches WHERE motif = 'GAATTC' AND strand = '-' => GAATTC CCGAATTCC AAT true
+          SELECT sequence_at(locus, 0, 99), sequence_at(nearest(locus, 'gene', 'same')) FROM regions WHERE sample = 'B' => CCCCCCCCCC null
           SELECT x, y FROM (VALUES 'a', NULL, 'Ab') AS a(x) LEFT JOIN (SELECT 'Ab' AS y FROM samples) ON x = y => Ab Ab; Ab Ab; a null; null null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {

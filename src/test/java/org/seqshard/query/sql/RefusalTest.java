@@ -163,6 +163,7 @@ class RefusalTest {
         "SELECT 1 FROM samples GROUP BY " + "ROLLUP(bases), ".repeat(30) + "sample",
         "WITH t0 AS (SELECT 1 AS x)" + doublingTables + " SELECT * FROM t30",
         "WITH t0 AS (SELECT sample AS x FROM samples)" + doublingText + " SELECT * FROM t40",
+        "SELECT sequence_at(locus, 0, 9223372036854775807) FROM regions",
         "SELECT * FROM matches WHERE motif IN (" + motifs + ")");
   }
 

@@ -242,6 +242,11 @@ final class ScanInterpreter implements LocusEngine {
   }
 
   @Override
+  public List<String> sequences(List<Locus> stretches) {
+    return reference.sequences(stretches);
+  }
+
+  @Override
   public String explain(Scan scan) {
     return "interpreted";
   }

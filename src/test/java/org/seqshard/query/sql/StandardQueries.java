@@ -180,7 +180,9 @@ final class StandardQueries {
           default -> pick("min(%s)", "max(%s)", "string_agg(%s, '/' ORDER BY %1$s)").formatted(x);
         };
     boolean filtered = random.nextInt(3) == 0 && !call.startsWith("string_agg");
-    return cast(filtered ? call + " FILTER (WHERE " + condition(rows, 0) + ")" : call, type);
+    call += filtered ? " FILTER (WHERE " + condition(rows, 0) + ")" : "";
+    // DISTINCT would tell PostgreSQL's last digits apart.
+    return cast(type == Type.REAL ? "floor(" + call + " * 1024 + 0.37) / 1024" : call, type);
   }
 
   private Value window(Type type, List<Value> rows) {

@@ -24,6 +24,7 @@ import org.seqshard.formats.text.InputFile;
 import org.seqshard.query.gateway.Search;
 import org.seqshard.server.TestCluster;
 import org.seqshard.tools.bench.peers.Shell;
+import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 import org.seqshard.tools.synth.Motifs;
 import org.seqshard.wire.Settings;
@@ -228,6 +229,27 @@ class RealGenomesTest {
             SELECT sum(overlap_length(p.locus, g.locus))
             FROM regions p JOIN regions g ON overlapping(p.locus, g.locus)
             WHERE p.track = 'promoter' AND g.track = 'gene'"""));
+  }
+
+  @Test
+  void flankedSequencesAreThoseOfBedtools() throws IOException {
+    writeYeastGenes();
+    var _ = tool("gzip -dc data/yeast/S288C.fna.gz > yeast.fa");
+
+    assertEquals(
+        tool(
+            "bedtools slop -l 3000 -r 50 -g lengths -i gene.gff | bedtools getfasta -s -tab -fi yeast.fa -bed - | cut -f 2 | tr a-z A-Z"),
+        cluster.query(
+            """
+            SELECT CASE strand WHEN '-' THEN revcomp(sequence_at(locus, 3000, 50)) ELSE sequence_at(locus, 3000, 50) END
+            FROM regions WHERE sample = 'yeast' AND track = 'gene'"""));
+    Call export =
+        Call.get("/v1/fasta").with("sample", "yeast").with("region", "BK006934.2:1,001-99,999");
+    assertEquals(
+        tool(
+            "printf 'BK006934.2\\t1000\\t99999\\n' | bedtools getfasta -tab -fi yeast.fa -bed - | cut -f 2"),
+        List.of(
+            cluster.client().send(export).text().lines().skip(1).collect(Collectors.joining())));
   }
 
   private static List<String> bed(String sql) {

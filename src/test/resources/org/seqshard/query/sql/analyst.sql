@@ -87,3 +87,11 @@ WITH sites(enzyme, site) AS (VALUES ('AluI', 'AGCT'), ('MspI', 'CCGG')) SELECT e
 SELECT motif, count(*) FROM matches WHERE motif IN (SELECT sequence FROM matches WHERE motif = 'ACGNN' AND sample = 'S0') GROUP BY motif
 SELECT g.name, r.name, count(*) FROM motifs g JOIN matches m ON m.motif = g.motif JOIN regions r ON inside(m.locus, r.locus) WHERE r.track = 'gene' GROUP BY 1, 2
 SELECT s.attributes['site'], g.name, r.name, m.locus FROM samples s JOIN matches m ON m.sample = s.sample JOIN motifs g ON g.motif = m.motif JOIN regions r ON inside(m.locus, r.locus) AND r.chrom_end < s.bases / 3 WHERE r.track = 'gene'
+
+-- The letters at a place
+SELECT sample, locus, sequence_at(locus), CASE strand WHEN '-' THEN revcomp(sequence_at(locus, 3, 0)) ELSE sequence_at(locus, 0, 3) END FROM matches WHERE motif = 'ACG'
+SELECT sample, locus, sequence_at(locus, 200, 200), sequence_at(nearest(locus, 'peak'), -1, 0) FROM regions
+SELECT sequence_at(locus, 1, 1) AS context, count(*) FROM matches WHERE motif = 'CG' AND sequence_at(locus, 0, 2) LIKE '%T' AND chrom_start % 2 = 0 GROUP BY context
+SELECT sample, median(length(replace(sequence_at(locus), 'G', ''))), corr(score, chrom_end) FROM regions WHERE track = 'promoter' GROUP BY sample
+SELECT g.locus, m.locus FROM regions g LEFT JOIN matches m ON m.motif = 'ACGT' AND inside(m.locus, g.locus) AND sequence_at(g.locus) < sequence_at(m.locus, 2, 0) WHERE g.track = 'gene' AND g.sample = 'S1'
+SELECT sample, (SELECT max(sequence_at(r.locus)) FROM regions r WHERE r.sample = s.sample) FROM samples s

@@ -46,6 +46,12 @@ public final class Functions {
       nullable("nearest_name", TEXT, "LT(TT)?", "Write nearest_name(locus, 'track')." + STRANDS);
   public static final SqlFunction OVERLAP_LENGTH =
       strict("overlap_length", INTEGER, "LL", "Write overlap_length(a.locus, b.locus).");
+  public static final SqlFunction SEQUENCE_AT =
+      strict(
+          "sequence_at",
+          TEXT,
+          "L(II)?",
+          "Write sequence_at(locus) or sequence_at(locus, bases_before, bases_after).");
   public static final SqlFunction REVCOMP = strict("revcomp", TEXT, "T", "Write revcomp(text).");
 
   /** {@link Desugar} gives these two a value and a fraction. */
@@ -104,6 +110,7 @@ public final class Functions {
           NEAREST,
           NEAREST_NAME,
           OVERLAP_LENGTH,
+          SEQUENCE_AT,
           REVCOMP,
           MEDIAN,
           PERCENTILE_CONT,

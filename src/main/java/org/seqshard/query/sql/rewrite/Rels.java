@@ -23,7 +23,7 @@ import org.apache.calcite.tools.RelBuilder;
 public final class Rels {
   private Rels() {}
 
-  static RexBuilder rex(RelNode operator) {
+  public static RexBuilder rex(RelNode operator) {
     return operator.getCluster().getRexBuilder();
   }
 
@@ -45,7 +45,7 @@ public final class Rels {
         : LogicalProject.create(input, List.of(), columns, names, Set.of());
   }
 
-  static RelNode filter(RelNode input, List<RexNode> conjuncts) {
+  public static RelNode filter(RelNode input, List<RexNode> conjuncts) {
     RexNode condition = RexUtil.composeConjunction(rex(input), conjuncts);
     return condition.isAlwaysTrue() ? input : LogicalFilter.create(input, condition);
   }
@@ -56,7 +56,7 @@ public final class Rels {
   }
 
   /** The input's columns, and then these. */
-  static RelNode append(RelNode input, List<RexNode> columns) {
+  public static RelNode append(RelNode input, List<RexNode> columns) {
     return project(input, concat(columns(input), columns));
   }
 

@@ -66,7 +66,8 @@ public final class Compiler {
         Rewriter.apply(
             new GuardFrames().everywhere(new LowerSums().everywhere(plan)),
             List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
-    return (EnumerableRel) implement(new LowerCalls().everywhere(plan));
+    return (EnumerableRel)
+        implement(new LowerCalls().everywhere(new LowerSequences().everywhere(plan)));
   }
 
   private static RelNode implement(RelNode operator) {
@@ -83,6 +84,9 @@ public final class Compiler {
               inputs.getFirst(),
               rex.identityProjects(filter.getRowType()),
               filter.getCondition());
+      case LowerSequences.Fetch _ ->
+          StepRel.after(
+              inputs.getFirst(), new SequenceFetch(operator.getRowType().getFieldCount()));
       case Sort sort -> sort(sort, inputs.getFirst());
       // With no keys this is a nested loop that reads its right input once, which Calcite's is not.
       case Join join ->

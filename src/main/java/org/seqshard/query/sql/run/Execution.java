@@ -5,9 +5,11 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.Locus;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
@@ -28,6 +30,7 @@ public final class Execution implements Bindings, AutoCloseable {
   private final Cancellation cancellation;
   private final MemoryBudget.Account memory;
   private final IdentityHashMap<ScanSpec, BoundScan> scans = new IdentityHashMap<>(4);
+  private final IdentityHashMap<Step, Map<Locus, String>> sequences = new IdentityHashMap<>(2);
   private final Set<RowSource> open = new HashSet<>();
   private final NamedChroms chroms = new NamedChroms();
 
@@ -118,6 +121,11 @@ public final class Execution implements Bindings, AutoCloseable {
         rows.close();
       }
     };
+  }
+
+  /** The letters that each {@link SequenceFetch} has for its present rows. */
+  IdentityHashMap<Step, Map<Locus, String>> sequences() {
+    return sequences;
   }
 
   Cancellation cancellation() {

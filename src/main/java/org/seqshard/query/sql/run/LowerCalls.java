@@ -128,6 +128,9 @@ final class LowerCalls implements Rewrite {
         return call(
             type, "in", operands.get(0), integer(((RexDynamicParam) operands.get(1)).getIndex()));
       }
+      if (operator.equals(Functions.SEQUENCE_AT)) {
+        return call(type, "sequenceAt", LowerSequences.stretch(rex, call));
+      }
       String method = METHODS.get(operator);
       if (method != null) {
         return RowFunction.call(rex, type, method, operands);

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.run;
 
+import com.google.common.math.LongMath;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.DataContext;
@@ -127,6 +128,17 @@ public final class RowFunctions {
   /** Calcite's own cast spells zero "0E0". */
   public static String textOfReal(double value) {
     return Double.toString(oneZero(value));
+  }
+
+  public static String sequenceAt(DataContext root, Locus stretch) {
+    return SequenceFetch.lettersOf(stretch, Context.execution(root));
+  }
+
+  /** A negative flank trims the locus. */
+  public static Locus widened(Locus locus, long before, long after) {
+    long start = Math.max(0, LongMath.saturatedSubtract(locus.start(), before));
+    long end = Math.max(start, LongMath.saturatedAdd(locus.end(), after));
+    return new Locus(locus.sample(), locus.chrom(), start, end, Strand.NONE);
   }
 
   public static String revcomp(String letters) {
