@@ -53,7 +53,7 @@ public class BinRadii {
     for (InputFile genome : genomes) {
       try (InputStream in = genome.open()) {
         var staged =
-            GenomeStager.stage(GenomeStager.Form.TEXT, in, genome.name(), radius, guide, store);
+            GenomeStager.stage(GenomeStager.Source.text(in, genome.name()), radius, guide, store);
         bases += staged.bases();
         var bins =
             new BinRecords(new StagedGenome(store.open(staged.file())).slice(0, Candidate.KEYS));

@@ -96,7 +96,7 @@ public class FamiliesPerLocus {
   static List<BinText> bins(Cohort cohort, int sample, Guide guide) {
     try (InputStream in = cohort.sample(sample).fasta().open()) {
       var store = FileStore.scratch(Files.createTempDirectory("families"));
-      var file = GenomeStager.stage(GenomeStager.Form.TEXT, in, "", 16_384, guide, store).file();
+      var file = GenomeStager.stage(GenomeStager.Source.text(in, ""), 16_384, guide, store).file();
       List<BinText> bins = new ArrayList<>();
       var records = new BinRecords(new StagedGenome(store.open(file)).slice(0, Candidate.KEYS));
       while (records.hasNext()) {

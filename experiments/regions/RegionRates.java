@@ -66,7 +66,8 @@ final class RegionRates {
   private static Sample read(SampleInput input, FileStore store) {
     try (var fasta = input.fasta().open()) {
       var genome =
-          GenomeStager.stage(GenomeStager.Form.TEXT, fasta, input.name(), BIN_RADIUS, GUIDE, store)
+          GenomeStager.stage(
+                  GenomeStager.Source.text(fasta, input.name()), BIN_RADIUS, GUIDE, store)
               .file();
       var directory = Directory.read(new StagedGenome(store.open(genome)).directory());
       List<List<Region>> tracks = new ArrayList<>();

@@ -240,7 +240,7 @@ public final class TextBench {
     FileRef file;
     try (var raw = input.fasta().open()) {
       file =
-          GenomeStager.stage(GenomeStager.Form.TEXT, raw, "fasta", RADIUS, GUIDE, scratch).file();
+          GenomeStager.stage(GenomeStager.Source.text(raw, "fasta"), RADIUS, GUIDE, scratch).file();
     }
     var genome = new StagedGenome(scratch.open(file));
     var directory = Directory.read(genome.directory());

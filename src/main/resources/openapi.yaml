@@ -133,10 +133,29 @@ paths:
   /v1/uploads/packed-genome:
     post:
       summary: Upload a genome as the command line does, in the pieces of packed.proto (admin)
-      parameters: [{ $ref: "#/components/parameters/File" }]
+      parameters:
+        - { $ref: "#/components/parameters/File" }
+        - { name: template, in: query, schema: { type: string }, description: The template that the pieces' delta copies from }
+        - { name: second, in: query, schema: { type: string }, description: The URL of a node that should hold the second copy }
       requestBody: { $ref: "#/components/requestBodies/Upload" }
       responses:
         "200": { description: As for /v1/uploads/genome }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/uploads/template:
+    post:
+      summary: Give this node the packed words from which later genomes copy, as the command line does (admin)
+      parameters:
+        - { name: purged, in: query, schema: { type: integer }, description: From the template's first receipt; after a newer purge it is refused }
+      requestBody: { $ref: "#/components/requestBodies/Upload" }
+      responses:
+        "200":
+          description: The node keeps it until no upload has needed it for ten minutes
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { template: { type: string }, purged: { type: integer } }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/uploads/track:

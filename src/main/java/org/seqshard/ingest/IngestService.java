@@ -9,6 +9,7 @@ import org.seqshard.ingest.purge.Sweeper;
 import org.seqshard.ingest.transfer.PartSender;
 import org.seqshard.ingest.transfer.PartSource;
 import org.seqshard.ingest.transfer.Uploads;
+import org.seqshard.ingest.upload.SecondCopies;
 import org.seqshard.ingest.upload.SharedGuide;
 import org.seqshard.wire.BuildReport;
 import org.seqshard.wire.BuildReportRequest;
@@ -31,6 +32,7 @@ import org.seqshard.wire.UploadList;
 final class IngestService extends IngestGrpc.IngestImplBase {
   private final SharedGuide guide;
   private final Uploads uploads;
+  private final SecondCopies seconds;
   private final PartSource parts;
   private final BuildWorker worker;
   private final BuildRunner builds;
@@ -40,6 +42,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   IngestService(
       SharedGuide guide,
       Uploads uploads,
+      SecondCopies seconds,
       PartSource parts,
       BuildWorker worker,
       BuildRunner builds,
@@ -47,6 +50,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
       Function<ChangeRequest, ChangeReply> committer) {
     this.guide = guide;
     this.uploads = uploads;
+    this.seconds = seconds;
     this.parts = parts;
     this.worker = worker;
     this.builds = builds;
@@ -68,6 +72,16 @@ final class IngestService extends IngestGrpc.IngestImplBase {
                 .addAllUploads(
                     list.getUploadsList().stream().filter(u -> !uploads.hold(u)).toList())
                 .build());
+  }
+
+  @Override
+  public void copyUploads(UploadList list, StreamObserver<UploadList> reply) {
+    Calls.answer(
+        reply,
+        () -> {
+          seconds.receive(list);
+          return UploadList.getDefaultInstance();
+        });
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.GenomeReceipt;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.RegionOptions;
@@ -50,6 +51,7 @@ import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
+import org.seqshard.ingest.upload.SecondCopies;
 import org.seqshard.ingest.upload.SharedGuide;
 import org.seqshard.ingest.upload.Staging;
 import org.seqshard.ingest.upload.UploadHolders;
@@ -85,13 +87,14 @@ public final class Loads implements AutoCloseable {
     Workspace.delete(scratch);
     String self = catalog.self().getNode();
     var calls = new NodeCalls(catalog, peers);
-    var uploads = new Uploads(self, InstantSource.system());
+    var uploads = new Uploads(InstantSource.system());
     var sites = new BuildSpaces(catalog, scratch);
     var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
     var guide = new SharedGuide(catalog, calls, new LandmarkTable());
-    this.staging = new Staging(catalog, guide, uploads, parts, scratch);
+    var seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
+    this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch);
     this.builds = new BuildRunner(catalog, calls);
     this.turns = new BuildTurns(catalog, calls);
     this.batches = new Batches(catalog, calls, turns, builds);
@@ -108,6 +111,7 @@ public final class Loads implements AutoCloseable {
         new IngestService(
             guide,
             uploads,
+            seconds,
             source,
             new BuildWorker(
                 self,
@@ -123,6 +127,7 @@ public final class Loads implements AutoCloseable {
     repeat(migration::runIfDue);
     repeat(sites::clearEnded);
     repeat(uploads::expire);
+    repeat(seconds::send);
     repeat(sweeper::followPurges);
   }
 
@@ -148,12 +153,17 @@ public final class Loads implements AutoCloseable {
 
   /** Reads a FASTA file, plain or gzipped, and leaves the stream open. */
   public GenomeReceipt uploadGenome(InputStream raw, String fileName) {
-    return staging.genome(Form.TEXT, raw, fileName);
+    return staging.genome(Form.TEXT, raw, fileName, Optional.empty(), Optional.empty());
   }
 
-  /** Reads what {@link org.seqshard.index.bins.PackedFasta} wrote. */
-  public GenomeReceipt uploadPackedGenome(InputStream raw, String fileName) {
-    return staging.genome(Form.PACKED, raw, fileName);
+  /** Reads packed pieces; the rest is as in {@link Staging#genome}. */
+  public GenomeReceipt uploadPackedGenome(
+      InputStream raw, String fileName, Optional<String> template, Optional<String> secondUrl) {
+    return staging.genome(Form.PACKED, raw, fileName, template, secondUrl);
+  }
+
+  public TemplateReceipt uploadTemplate(InputStream raw, Optional<Long> purged) {
+    return staging.template(raw, purged);
   }
 
   public TrackReceipt uploadTrack(

@@ -226,7 +226,7 @@ class ChangesTest {
   }
 
   private static String cut(Change.Sample sample) {
-    return Receipts.parse(Objects.requireNonNull(sample.genome())).getFile().getName();
+    return Receipts.parse(Objects.requireNonNull(sample.genome())).getCut();
   }
 
   @Test

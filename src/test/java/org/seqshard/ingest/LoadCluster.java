@@ -16,10 +16,13 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
 import io.grpc.MethodDescriptor;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -30,10 +33,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOFunction;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.cluster.catalog.Ranges;
@@ -56,6 +59,10 @@ import org.seqshard.common.engine.Engine;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
+import org.seqshard.index.bins.DeltaFasta;
+import org.seqshard.index.delta.Template;
+import org.seqshard.index.delta.TemplateIndex;
+import org.seqshard.index.spill.Spill;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.query.gateway.Gateway;
@@ -193,6 +200,37 @@ public final class LoadCluster implements AutoCloseable {
 
     Change.Sample upload(SampleInput sample) {
       String genome = read(sample.fasta(), in -> loads.uploadGenome(in, sample.name())).upload();
+      return withTracks(sample, genome);
+    }
+
+    /** As deltas against the first of them. */
+    List<Change.Sample> uploadCoded(List<SampleInput> samples) {
+      try (var words = new Spill(scratch);
+          var own = new Spill(scratch)) {
+        MemorySegment text =
+            read(samples.getFirst().fasta(), in -> DeltaFasta.found(in, "a", words, own));
+        var name = Optional.of(loads.uploadTemplate(streamOf(words), Optional.empty()).template());
+        var index = new TemplateIndex(Template.of(text));
+        return samples.stream().map(sample -> uploadCoded(sample, index, name)).toList();
+      }
+    }
+
+    private Change.Sample uploadCoded(
+        SampleInput sample, TemplateIndex index, Optional<String> template) {
+      try (var pieces = new Spill(scratch)) {
+        boolean related = read(sample.fasta(), in -> DeltaFasta.code(in, "b", index, pieces));
+        assertTrue(related);
+        return withTracks(
+            sample,
+            loads.uploadPackedGenome(streamOf(pieces), "b", template, Optional.empty()).upload());
+      }
+    }
+
+    private static InputStream streamOf(Spill bytes) {
+      return new ByteArrayInputStream(bytes.read().toArray(ValueLayout.JAVA_BYTE));
+    }
+
+    private Change.Sample withTracks(SampleInput sample, String genome) {
       var target = new TrackTarget.OfUpload(genome, null);
       var tracks =
           Maps.toMap(sample.tracks().keySet(), t -> upload(sample.tracks().get(t), target));
@@ -347,7 +385,7 @@ public final class LoadCluster implements AutoCloseable {
     }
   }
 
-  private static <T> T read(InputFile file, Function<InputStream, T> reader) {
+  private static <T> T read(InputFile file, IOFunction<InputStream, T> reader) {
     try (InputStream in = file.open()) {
       return reader.apply(in);
     } catch (IOException e) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +139,7 @@ class LoadFaultsTest {
     onceBefore(
         "Fetch",
         () -> {
+          cluster.catalog.pause(coordinator.name, wakeUp);
           cluster.catalog.setDownFor(coordinator.name, LONG_AGO);
           paused.complete(null);
           wakeUp.join();
@@ -169,7 +172,33 @@ class LoadFaultsTest {
   }
 
   @Test
+  void uploadsOutliveTheNodeThatTookThem() throws InterruptedException {
+    Node taker = cluster.nodes.getLast();
+    var copying = new Semaphore(0);
+    cluster.beforeCall = call -> copying.release(call.method().equals("CopyUploads") ? 1 : 0);
+    var batch = new Change(taker.uploadCoded(COHORT.samples(0, 3)), false, null);
+    // Copies are made one call after another, so a call for a later upload shows that they are
+    // done.
+    for (int round = 0; round < 2; round++) {
+      copying.drainPermits();
+      var _ = taker.upload(COHORT.sample(3));
+      copying.acquire();
+    }
+
+    taker.kill();
+
+    assertEquals(new Outcome(1, true), cluster.commit(batch));
+    cluster.assertHoldsExactly(COHORT.samples(0, 3));
+  }
+
+  @Test
   void lostUploadsAreNamedAndOthersKept() {
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("CopyUploads")) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+        };
     Change batch = cluster.upload(COHORT.samples(0, 3));
     cluster.nodes.getLast().kill();
 

@@ -29,8 +29,7 @@ record FileCell(String name, List<String> options) {
 
   /** The file that a sheet in the folder names. */
   static InputFile file(Path folder, String name) throws IOException {
-    Path path = readable(folder, name);
-    return new InputFile(name, Files.size(path), () -> Files.newInputStream(path));
+    return InputFile.of(name, readable(folder, name));
   }
 
   private static Path readable(Path folder, String name) {

@@ -1,91 +1,110 @@
 package org.seqshard.index.bins;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.seqshard.index.store.FileFormat.INT;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.seqshard.index.delta.DeltaReader;
+import org.seqshard.index.delta.DeltaWriter;
+import org.seqshard.index.delta.Template;
+import org.seqshard.index.delta.TemplatePages;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
+import org.seqshard.index.spill.ByteReader;
+import org.seqshard.index.spill.ByteWriter;
 
 /**
- * Reads bins that stand one after another, each whole in itself, as they are staged and sent.
+ * Reads bins that stand one after another, each whole in itself, as they are staged and sent. In
+ * the terms of {@link ByteWriter}:
  *
  * <pre>
- * int    the length of this record
- * int    key, ordinal, 1 if flipped, the bytes of the chrom's name, the number of gap ends,
- *        the bytes of the spelling
- * long   the chrom's length, start, end
- * bytes  the chrom's name, and the spelling
- * ints   the gaps, and
- * longs  the bases, both as in {@link BinText}
+ * number  key, and twice the ordinal plus one if flipped
+ * text    the chrom's name
+ * number  the chrom's length, the bin's start and its length
+ * number  the count of gap ends, and each of them, as in {@link BinText}
+ * blob    its spelling
+ * number  the bytes of the text's delta, flanks included; then those bytes
  * </pre>
  */
 public final class BinRecords {
-  private static final int HEAD_BYTES = 7 * Integer.BYTES + 3 * Long.BYTES;
+  private final Template template;
+  private final ByteReader in;
+  private int nextKey;
 
-  private final MemorySegment records;
-  private long at;
+  private record Coded(Bin bin, int[] gaps, byte[] spelling, MemorySegment delta) {}
 
+  /** For records that copy from no template. */
   public BinRecords(MemorySegment records) {
-    this.records = records;
+    this(records, Template.NONE);
   }
 
+  public BinRecords(MemorySegment records, Template template) {
+    this.template = template;
+    this.in = new ByteReader(records, 0);
+    readKey();
+  }
+
+  private void readKey() {
+    nextKey = in.hasMore() ? in.smallNumber() : -1;
+  }
+
+  /** A record that needs no template. */
   public static byte[] encode(BinText text) {
-    Bin bin = text.bin();
-    byte[] chrom = bin.chrom().getBytes(UTF_8);
-    int[] gaps = text.gaps();
-    int words = Bases.words(text.length());
-    int bytes =
-        HEAD_BYTES
-            + chrom.length
-            + text.spelling().length
-            + gaps.length * Integer.BYTES
-            + words * Long.BYTES;
-    ByteBuffer out = ByteBuffer.allocate(bytes).order(LITTLE_ENDIAN);
-    out.putInt(bytes).putInt(bin.key()).putInt(bin.ordinal()).putInt(bin.flipped() ? 1 : 0);
-    out.putInt(chrom.length).putInt(gaps.length).putInt(text.spelling().length);
-    out.putLong(bin.chromLength())
-        .putLong(bin.start())
-        .putLong(bin.end())
-        .put(chrom)
-        .put(text.spelling());
+    var delta = new ByteWriter();
+    var steps = new DeltaWriter(delta);
+    steps.literals(text.bases(), 0, text.length());
+    steps.finish();
+    return write(text.bin(), text.gaps(), text.spelling(), delta.segment(), new ByteWriter())
+        .toArray();
+  }
+
+  static ByteWriter write(
+      Bin bin, int[] gaps, byte[] spelling, MemorySegment delta, ByteWriter out) {
+    out.number(bin.key()).number(2L * bin.ordinal() + (bin.flipped() ? 1 : 0)).text(bin.chrom());
+    out.number(bin.chromLength()).number(bin.start()).number(bin.end() - bin.start());
+    out.number(gaps.length);
     for (int gapEnd : gaps) {
-      out.putInt(gapEnd);
+      out.number(gapEnd);
     }
-    out.asLongBuffer().put(text.bases(), 0, Math.min(words, text.bases().length));
-    return out.array();
+    return out.blob(spelling).number(delta.byteSize()).raw(delta);
+  }
+
+  /** Notes what of their template these records need. */
+  public static void addPages(MemorySegment records, TemplatePages pages) {
+    for (var reader = new BinRecords(records); reader.hasNext(); ) {
+      pages.add(reader.nextCoded().delta());
+    }
   }
 
   public boolean hasNext() {
-    return at < records.byteSize();
+    return nextKey >= 0;
   }
 
   public int nextKey() {
-    return records.get(INT, at + Integer.BYTES);
+    return nextKey;
   }
 
   public BinText next() {
-    ByteBuffer in = records.asSlice(at, records.get(INT, at)).asByteBuffer().order(LITTLE_ENDIAN);
-    at += in.getInt();
-    int key = in.getInt();
-    int ordinal = in.getInt();
-    boolean flipped = in.getInt() == 1;
-    byte[] chrom = new byte[in.getInt()];
-    int[] gaps = new int[in.getInt()];
-    byte[] spelling = new byte[in.getInt()];
-    long chromLength = in.getLong();
-    long start = in.getLong();
-    long end = in.getLong();
-    in.get(chrom).get(spelling);
-    for (int i = 0; i < gaps.length; i++) {
-      gaps[i] = in.getInt();
-    }
-    long[] bases = new long[in.remaining() / Long.BYTES];
-    in.asLongBuffer().get(bases);
-    var bin = new Bin(key, ordinal, new String(chrom, UTF_8), chromLength, start, end, flipped);
-    return new BinText(bin, bases, gaps, spelling);
+    Coded coded = nextCoded();
+    int length = (int) (coded.bin().textEnd() - coded.bin().textStart());
+    long[] bases = new long[Bases.words(length)];
+    new DeltaReader(coded.delta()).read(0, length, template, bases);
+    return new BinText(coded.bin(), bases, coded.gaps(), coded.spelling());
+  }
+
+  private Coded nextCoded() {
+    int place = in.smallNumber();
+    String chrom = in.text();
+    long chromLength = in.number();
+    long start = in.number();
+    var bin =
+        new Bin(
+            nextKey, place >>> 1, chrom, chromLength, start, start + in.number(), (place & 1) == 1);
+    int[] gaps = new int[in.smallNumber()];
+    Arrays.setAll(gaps, _ -> in.smallNumber());
+    var coded = new Coded(bin, gaps, requireNonNull(in.blob()), in.raw(in.number()));
+    readKey();
+    return coded;
   }
 }

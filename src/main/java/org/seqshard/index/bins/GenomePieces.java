@@ -1,16 +1,22 @@
 package org.seqshard.index.bins;
 
 import static org.seqshard.index.dna.Bases.WINDOW;
-import static org.seqshard.index.store.FileFormat.LONG;
 
+import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
+import java.nio.LongBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.fasta.ContigNames;
 import org.seqshard.index.bins.PackedGenome.Contig;
+import org.seqshard.index.delta.Delta;
+import org.seqshard.index.delta.DeltaWriter;
+import org.seqshard.index.delta.Template;
+import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.wire.PackedPiece;
 
@@ -20,34 +26,62 @@ final class GenomePieces implements AutoCloseable {
 
   private final String fileName;
   private final long maxBases;
-  private final Spill words;
+  private final Template template;
+  private final Spill delta;
+  private final ByteWriter steps = new ByteWriter();
+  private final DeltaWriter literals = new DeltaWriter(steps);
   private final LongSpill gaps;
   private final Spill changes;
   private final Spelling.Writer spelling;
   private final ContigRoom room = ContigRoom.of(0);
   private final List<Contig> contigs = new ArrayList<>();
 
+  private OptionalInt checksum = OptionalInt.empty();
+  private long literalBases;
   private long headerChars;
   private long length;
   private long lastChange;
   private int style = Spelling.FIRST_STYLE;
 
-  GenomePieces(String fileName, long maxBases, Path scratch) {
+  /** The genome, which is readable until its pieces are closed, and its digest. */
+  record Whole(PackedGenome genome, ByteString digest) {}
+
+  GenomePieces(String fileName, long maxBases, Template template, Path scratch) {
     this.fileName = fileName;
     this.maxBases = maxBases;
-    this.words = new Spill(scratch);
+    this.template = template;
+    this.delta = new Spill(scratch);
     this.gaps = new LongSpill(scratch);
     this.changes = new Spill(scratch);
     this.spelling = new Spelling.Writer(changes);
   }
 
   void add(PackedPiece piece) {
-    words.write(MemorySegment.ofArray(piece.getWords().toByteArray()));
-    requireAtMostMaxBases((words.size() / Long.BYTES - 1) * WINDOW);
+    if (template.equals(Template.NONE)) {
+      require(piece.getDelta().isEmpty() && piece.getWords().size() % Long.BYTES == 0);
+      addWords(PackedFasta.words(piece), piece.getLast());
+    } else {
+      require(piece.getWords().isEmpty());
+      delta.write(MemorySegment.ofBuffer(piece.getDelta().asReadOnlyByteBuffer()));
+      checksum = OptionalInt.of(piece.getChecksum());
+    }
     for (int i = 0; i < piece.getChangesCount(); i++) {
       change(piece.getChanges(i) >>> Byte.SIZE, (int) piece.getChanges(i) & 0xff);
     }
     piece.getContigsList().forEach(this::addContig);
+  }
+
+  private void addWords(LongBuffer words, boolean last) {
+    literalBases += (long) words.remaining() * WINDOW;
+    requireAtMostMaxBases(literalBases - WINDOW);
+    while (words.hasRemaining()) {
+      literals.literals(words.get(), WINDOW);
+    }
+    if (last) {
+      literals.finish();
+    }
+    delta.write(steps.segment());
+    steps.clear();
   }
 
   private void change(long distance, int next) {
@@ -71,26 +105,23 @@ final class GenomePieces implements AutoCloseable {
     requireAtMostMaxBases(length);
   }
 
-  /** The genome, which is readable until this is closed. */
-  PackedGenome finish() {
-    require(lastChange < length && words.size() == (length / WINDOW + 1) * Long.BYTES);
-    words.write(MemorySegment.ofArray(new byte[Long.BYTES]));
+  Whole finish() {
+    require(lastChange < length);
     if (!Spelling.isBases(style)) {
       gaps.add(length);
     }
-    var genome = new PackedGenome(contigs, words.read(), gaps.read(), changes.read());
-    require(genome.window(length) == 0);
-    for (long end = 0; end < genome.gaps().byteSize() / Long.BYTES; end += 2) {
-      requireZeros(
-          genome, genome.gaps().getAtIndex(LONG, end), genome.gaps().getAtIndex(LONG, end + 1));
+    Delta bases =
+        Delta.of(delta.read(), template, PackedGenome.padded(length))
+            .orElseThrow(() -> PackedFasta.malformed(fileName));
+    var genome = new PackedGenome(contigs, bases, gaps.read(), changes.read());
+    var found = GenomeDigest.of(genome);
+    require(found.gapsAreBlank());
+    if (found.checksum() != checksum.orElse(found.checksum())) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          fileName + ": its delta and template do not give the bases that were read.");
     }
-    return genome;
-  }
-
-  private void requireZeros(PackedGenome genome, long from, long to) {
-    for (long at = from; at < to; at += WINDOW) {
-      require(genome.window(at) >>> (2 * Math.max(0, at + WINDOW - to)) == 0);
-    }
+    return new Whole(genome, found.digest());
   }
 
   private void require(boolean wellFormed) {
@@ -111,7 +142,7 @@ final class GenomePieces implements AutoCloseable {
   @Override
   public void close() {
     room.close();
-    words.close();
+    delta.close();
     gaps.close();
     changes.close();
   }

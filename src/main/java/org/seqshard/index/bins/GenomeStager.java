@@ -1,7 +1,6 @@
 package org.seqshard.index.bins;
 
-import static org.seqshard.index.dna.Bases.WINDOW;
-
+import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,11 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
-import org.seqshard.index.dna.Bases;
+import org.seqshard.index.delta.DeltaWriter;
+import org.seqshard.index.delta.Template;
 import org.seqshard.index.dna.Bin;
-import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.spill.Spill;
+import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
@@ -39,8 +40,13 @@ public final class GenomeStager {
   /** The genomes that one process is cutting share that bound. */
   private static final Semaphore RADII = new Semaphore((int) MOST_RADII, true);
 
-  /** The digest covers headers and letters, whatever their compression and line breaks. */
-  public record Staged(FileRef file, long contigs, long bases, ByteString digest) {}
+  /**
+   * A staged genome.
+   *
+   * @param digest covers headers and letters, whatever their compression and line breaks
+   * @param cut covers those and the bins, whatever the template
+   */
+  public record Staged(FileRef file, long contigs, long bases, ByteString digest, String cut) {}
 
   private GenomeStager() {}
 
@@ -52,13 +58,22 @@ public final class GenomeStager {
     void read(InputStream raw, String fileName, Consumer<PackedPiece> pieces) throws IOException;
   }
 
-  public static Staged stage(
-      Form form, InputStream raw, String fileName, int radius, Guide guide, FileStore store)
+  /** Where a genome comes from. The staged bins copy from the same template as its pieces. */
+  public record Source(Form form, InputStream raw, String fileName, Template template) {
+    public static Source text(InputStream raw, String fileName) {
+      return new Source(Form.TEXT, raw, fileName, Template.NONE);
+    }
+  }
+
+  public static Staged stage(Source source, int radius, Guide guide, FileStore store)
       throws IOException {
-    try (var pieces = new GenomePieces(fileName, MOST_RADII * radius, store.folder());
+    try (var pieces =
+            new GenomePieces(
+                source.fileName(), MOST_RADII * radius, source.template(), store.folder());
         var table = new Spill(store.folder())) {
-      form.read(raw, fileName, pieces::add);
-      PackedGenome genome = pieces.finish();
+      source.form().read(source.raw(), source.fileName(), pieces::add);
+      GenomePieces.Whole whole = pieces.finish();
+      PackedGenome genome = whole.genome();
       int radii = (int) (genome.length() / radius);
       RADII.acquireUninterruptibly(radii);
       try {
@@ -66,9 +81,20 @@ public final class GenomeStager {
       } finally {
         RADII.release(radii);
       }
-      FileRef file = write(genome, table.read(), store);
-      return new Staged(file, genome.contigs().size(), genome.length(), genome.digest());
+      MemorySegment bins = table.read();
+      FileRef file = write(genome, bins, store);
+      return new Staged(
+          file,
+          genome.contigs().size(),
+          genome.length(),
+          whole.digest(),
+          cut(whole.digest(), bins));
     }
+  }
+
+  private static String cut(ByteString digest, MemorySegment bins) {
+    Hasher hasher = FileFormat.DIGEST.newHasher().putBytes(digest.toByteArray());
+    return FileFormat.name(hasher.putBytes(bins.asByteBuffer()).hash());
   }
 
   private static FileRef write(PackedGenome genome, MemorySegment table, FileStore store) {
@@ -80,14 +106,24 @@ public final class GenomeStager {
       }
     }
     List<Bin> bins = directory.bins().stream().sorted(Comparator.comparingInt(Bin::key)).toList();
-    var spellings = new SpellingCutter(genome.spelling(), genome.length());
     long[] offsets = new long[bins.size() + 1];
+    var delta = new ByteWriter();
+    var steps = new DeltaWriter(delta);
+    var spellings = new SpellingCutter(genome.spelling(), genome.length());
+    var record = new ByteWriter();
     try (FileOutput out = store.create(FileKind.STAGED_GENOME)) {
       for (int i = 0; i < bins.size(); i++) {
         Bin bin = bins.get(i);
         long contigStart = contigStarts[bin.ordinal()];
+        long from = contigStart + bin.textStart();
+        long to = contigStart + bin.textEnd();
         byte[] spelling = spellings.of(contigStart + bin.start(), contigStart + bin.end());
-        out.write(BinRecords.encode(text(genome, bin, contigStart).spelled(spelling)));
+        genome.bases().transfer(from, to, steps);
+        steps.finish();
+        BinRecords.write(
+            bin, genome.gapsWithin(from, to), spelling, delta.segment(), record.clear());
+        out.write(record.segment());
+        delta.clear();
         offsets[i + 1] = out.position();
       }
       out.write(table);
@@ -98,16 +134,5 @@ public final class GenomeStager {
       out.writeLong(bins.size());
       return out.finish();
     }
-  }
-
-  private static BinText text(PackedGenome genome, Bin bin, long contigStart) {
-    long from = contigStart + bin.textStart();
-    int length = (int) (bin.textEnd() - bin.textStart());
-    long[] bases = new long[Bases.words(length)];
-    for (int at = 0; at < length; at += WINDOW) {
-      bases[at / WINDOW] = genome.window(from + at);
-    }
-    bases[length / WINDOW] &= ~(-1L >>> (2 * (length % WINDOW)));
-    return new BinText(bin, bases, genome.gapsWithin(from, from + length));
   }
 }

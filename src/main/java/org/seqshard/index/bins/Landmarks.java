@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
+import org.seqshard.index.dna.Palindromes;
 
 /**
  * The places by which a genome's text is recognised in its relatives: the 32-mers whose hash is
@@ -24,11 +25,10 @@ final class Landmarks {
   /** A 32-mer with more copies is a repeat at any ploidy. */
   private static final int MOST_COPIES = 16;
 
-  /**
-   * Only 32-mers with a palindrome of up to this many pairs in the middle are hashed: one in 256.
-   * That test is the same on both strands, and runs on 32 positions at once.
-   */
-  private static final int MOST_PAIRS = 4;
+  private static final int STEP_BASES = 1 << 16;
+
+  /** After so many bases the lowest hash so far rules out nearly all others. */
+  private static final int FIRST_LOOK_BASES = 1 << 13;
 
   /**
    * Only the middle 20 bases of a 32-mer count. The odds that a variant breaks a landmark grow with
@@ -47,12 +47,19 @@ final class Landmarks {
 
   private final PackedGenome genome;
   private final int radius;
+
+  /** Only 32-mers with a palindrome of this many pairs in the middle are hashed. */
   private final int pairs;
 
   /** Of the 32-mers that are hashed, one in this many is under the threshold. */
   private final int rarity;
 
-  private final LongArrayList positions = new LongArrayList();
+  private final long[] words = new long[Bases.words(STEP_BASES + WINDOW)];
+  private final long[] foundStarts = new long[STEP_BASES / WINDOW];
+  private final int[] foundWords = new int[STEP_BASES / WINDOW];
+
+  /** Twice the position, plus one if flipped. */
+  private final LongArrayList places = new LongArrayList();
 
   /** Stretched so that the threshold is 2^31. */
   private final IntArrayList hashes = new IntArrayList();
@@ -60,21 +67,22 @@ final class Landmarks {
   Landmarks(PackedGenome genome, int radius) {
     this.genome = genome;
     this.radius = radius;
-    var copies = new IntByteHashMap();
     int log4 = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(radius)) / 2;
-    this.pairs = Math.clamp(log4 - 3L, 0, MOST_PAIRS);
+    this.pairs = Math.clamp(log4 - 3L, 0, Palindromes.MOST_PAIRS);
     this.rarity = Math.max(1, (radius >> (2 * pairs)) / PER_RADIUS);
     long threshold = Long.MAX_VALUE / rarity;
+    var copies = new IntByteHashMap((int) ((genome.length() >> (2 * pairs)) / rarity));
     for (Contig contig : genome.contigs()) {
       scan(
           contig.start(),
           contig.end(),
           pairs,
-          (position, hash) -> {
+          threshold,
+          (place, hash) -> {
             int stretched = (int) ((hash * rarity) >>> Integer.SIZE);
-            if (hash < threshold && copies.get(stretched) <= MOST_COPIES) {
+            if (copies.get(stretched) <= MOST_COPIES) {
               copies.addTo(stretched, (byte) 1);
-              positions.add(position);
+              places.add(place);
               hashes.add(stretched);
             }
           });
@@ -90,20 +98,24 @@ final class Landmarks {
     int kept = 0;
     for (int i = 0; i < hashes.size(); i++) {
       if (copies.get(hashes.get(i)) <= allowed) {
-        positions.set(kept, positions.get(i));
+        places.set(kept, places.get(i));
         hashes.set(kept++, hashes.get(i));
       }
     }
-    positions.resize(kept);
+    places.resize(kept);
     hashes.resize(kept);
   }
 
   int count() {
-    return positions.size();
+    return places.size();
   }
 
   Landmark get(int i) {
-    return at(positions.get(i), hashes.get(i));
+    return at(places.get(i), hashes.get(i));
+  }
+
+  private long position(int i) {
+    return places.get(i) >>> 1;
   }
 
   /** The numbers of a contig's anchors, ascending. */
@@ -116,14 +128,14 @@ final class Landmarks {
   }
 
   int firstFrom(long position) {
-    int found = Arrays.binarySearch(positions.buffer, 0, positions.size(), position);
+    int found = Arrays.binarySearch(places.buffer, 0, places.size(), 2 * position);
     return found < 0 ? -found - 1 : found;
   }
 
   /** Equal hashes both win, since any tie-break would depend on the strand. */
   private boolean winsUpTo(int i, int limit, int step) {
     for (int j = i + step; j != limit; j += step) {
-      if (Math.abs(positions.get(j) - positions.get(i)) > radius) {
+      if (Math.abs(position(j) - position(i)) > radius) {
         return true;
       }
       if (hashes.get(j) < hashes.get(i)) {
@@ -138,7 +150,7 @@ final class Landmarks {
    * than even odds that it would be one in a relative's longer contig.
    */
   private boolean likelyWinsBeyond(Contig contig, int i) {
-    long position = positions.get(i);
+    long position = position(i);
     long unseen =
         Math.max(0, radius - (position - contig.start()))
             + Math.max(0, radius - (contig.end() - WINDOW - position));
@@ -148,54 +160,59 @@ final class Landmarks {
 
   /** The 32-mer of a stretch with the lowest hash, repeat or not. */
   Landmark lowestWithin(long from, long to) {
-    long[] lowest = {from, Long.MAX_VALUE};
-    scan(
-        from,
-        to,
-        0,
-        (position, hash) -> {
-          if (hash < lowest[1]) {
-            lowest[0] = position;
-            lowest[1] = hash;
-          }
-        });
-    return to - from < WINDOW ? new Landmark(from, 0, false) : at(lowest[0], lowest[1]);
+    long[] lowest = {2 * from, Long.MAX_VALUE};
+    for (long at = from; at <= to - WINDOW; at += FIRST_LOOK_BASES) {
+      scan(
+          at,
+          Math.min(to, at + FIRST_LOOK_BASES + WINDOW - 1),
+          0,
+          lowest[1],
+          (place, hash) -> {
+            if (hash < lowest[1]) {
+              lowest[0] = place;
+              lowest[1] = hash;
+            }
+          });
+    }
+    return at(lowest[0], to - from < WINDOW ? 0 : lowest[1]);
   }
 
-  private Landmark at(long position, long hash) {
-    long forward = genome.window(position);
-    boolean flipped = (Bases.reverseComplement(forward) & MIDDLE) < (forward & MIDDLE);
-    return new Landmark(position, hash, flipped);
+  private static Landmark at(long place, long hash) {
+    return new Landmark(place >>> 1, hash, (place & 1) == 1);
   }
 
-  /** Visits the 32-mers whose middle has this many complementary pairs, with their hashes. */
-  private void scan(long from, long to, int pairs, LongLongProcedure visitor) {
-    for (long start = from - from % WINDOW; start <= to - WINDOW; start += WINDOW) {
-      long first = genome.word(start / WINDOW);
-      long second = genome.word(start / WINDOW + 1);
-      for (long found = palindromes(first, second, pairs); found != 0; ) {
+  /** Visits the places of the 32-mers that have so many pairs, and a hash under the threshold. */
+  private void scan(long from, long to, int pairs, long threshold, LongLongProcedure visitor) {
+    for (long start = from; start <= to - WINDOW; start += STEP_BASES) {
+      int starts = (int) Math.min(STEP_BASES, to - WINDOW + 1 - start);
+      genome.bases().read(start, starts + WINDOW - 1, words);
+      scanWords(start, starts, pairs, threshold, visitor);
+    }
+  }
+
+  private void scanWords(
+      long start, int starts, int pairs, long threshold, LongLongProcedure visitor) {
+    // Few words have such a 32-mer. Listing them first spares a branch that no processor predicts.
+    int listed = 0;
+    for (int word = 0; word * WINDOW < starts; word++) {
+      long found = Palindromes.starts(words[word], words[word + 1], pairs);
+      foundStarts[listed] = found;
+      foundWords[listed] = word;
+      listed += (int) ((found | -found) >>> 63);
+    }
+    for (int i = 0; i < listed; i++) {
+      int word = foundWords[i];
+      for (long found = foundStarts[i]; found != 0; found ^= Long.highestOneBit(found)) {
         int skipped = Long.numberOfLeadingZeros(found) / 2;
-        found ^= Long.highestOneBit(found);
-        long position = start + skipped;
-        if (position >= from && position <= to - WINDOW) {
-          long forward = Bases.join(first, second, skipped);
-          visitor.apply(position, hash(forward, Bases.reverseComplement(forward)));
+        long forward = Bases.join(words[word], words[word + 1], skipped);
+        long reverse = Bases.reverseComplement(forward);
+        long hash = hash(forward, reverse);
+        if (hash < threshold && word * WINDOW + skipped < starts) {
+          int flipped = (reverse & MIDDLE) < (forward & MIDDLE) ? 1 : 0;
+          visitor.apply(2 * (start + (long) word * WINDOW + skipped) + flipped, hash);
         }
       }
     }
-  }
-
-  /** The low bit of each base of the first word at which such a 32-mer starts. */
-  private static long palindromes(long first, long second, int pairs) {
-    long complementary = -1;
-    // A constant number of turns lets the compiler unroll the loop and fix its shifts.
-    for (int pair = 0; pair < MOST_PAIRS; pair++) {
-      long differing =
-          Bases.join(first, second, WINDOW / 2 - 1 - pair)
-              ^ Bases.join(first, second, WINDOW / 2 + pair);
-      complementary &= pair < pairs ? differing : -1;
-    }
-    return complementary & complementary >>> 1 & Bases.LOW_BITS;
   }
 
   /** A product is the same on both strands, which spares choosing the canonical one. */

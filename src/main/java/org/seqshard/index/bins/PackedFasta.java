@@ -1,5 +1,7 @@
 package org.seqshard.index.bins;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -7,6 +9,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.LongBuffer;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -30,7 +33,11 @@ public final class PackedFasta {
     GenomePacker.pack(fasta, fileName, piece -> out.accept(delimited(piece)));
   }
 
-  private static byte[] delimited(PackedPiece piece) {
+  static LongBuffer words(PackedPiece piece) {
+    return piece.getWords().asReadOnlyByteBuffer().order(LITTLE_ENDIAN).asLongBuffer();
+  }
+
+  static byte[] delimited(PackedPiece piece) {
     byte[] bytes = new byte[CodedOutputStream.computeMessageSizeNoTag(piece)];
     try {
       CodedOutputStream.newInstance(bytes).writeMessageNoTag(piece);

@@ -3,41 +3,32 @@ package org.seqshard.index.bins;
 import static org.seqshard.index.store.FileFormat.LONG;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.seqshard.index.delta.Delta;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.spill.Bisect;
 
 /**
  * A genome's contigs end to end, outside the heap.
  *
- * @param words packed as in {@link Bases}, with A in the gaps and two spare words
+ * @param bases with A in the gaps, and in the 1 to 32 bases that fill the last word
  * @param gaps ascending pairs of start and end
  * @param spelling as in {@link Spelling}
  */
-record PackedGenome(
-    List<Contig> contigs, MemorySegment words, MemorySegment gaps, MemorySegment spelling) {
+record PackedGenome(List<Contig> contigs, Delta bases, MemorySegment gaps, MemorySegment spelling) {
   private static final int GAP_BYTES = 2 * Long.BYTES;
-  private static final int DIGEST_STEP_BYTES = 1 << 20;
 
   /** The positions {@code start} to {@code end - 1} of the whole genome. */
   record Contig(String name, String header, long start, long end) {}
 
+  /** The length of the packed words of so many bases. */
+  static long padded(long bases) {
+    return (bases / Bases.WINDOW + 1) * Bases.WINDOW;
+  }
+
   long length() {
     return contigs.isEmpty() ? 0 : contigs.getLast().end();
-  }
-
-  long word(long index) {
-    return words.getAtIndex(LONG, index);
-  }
-
-  long window(long position) {
-    long index = position / Bases.WINDOW;
-    return Bases.join(word(index), word(index + 1), (int) (position % Bases.WINDOW));
   }
 
   /** The gaps between two positions, clipped to them and counted from the first. */
@@ -57,21 +48,5 @@ record PackedGenome(
 
   private long gapEnd(long gap) {
     return gaps.get(LONG, gap * GAP_BYTES + Long.BYTES);
-  }
-
-  /** Covers every header and letter. Hashing the packed form reads a quarter of the bytes. */
-  ByteString digest() {
-    Hasher hasher = Hashing.sha256().newHasher().putInt(contigs.size());
-    for (Contig contig : contigs) {
-      hasher.putInt(contig.header().length()).putString(contig.header(), StandardCharsets.UTF_8);
-      hasher.putLong(contig.end());
-    }
-    for (MemorySegment part : List.of(words, spelling)) {
-      for (long at = 0; at < part.byteSize(); at += DIGEST_STEP_BYTES) {
-        hasher.putBytes(
-            part.asSlice(at, Math.min(DIGEST_STEP_BYTES, part.byteSize() - at)).asByteBuffer());
-      }
-    }
-    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 }

@@ -102,7 +102,7 @@ final class Revision {
               .setId(nextId++)
               .setName(sample.name())
               .setDigest(genome.getDigest())
-              .setCut(genome.getFile().getName())
+              .setCut(genome.getCut())
               .setContigs(genome.getContigs())
               .setBases(genome.getBases());
       additions.add(Addition.newBuilder().setSample(record.getId()).setUpload(genome).build());

@@ -12,14 +12,10 @@ import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.range.BinRange;
-import org.seqshard.index.regions.StagedTrack;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.wire.Addition;
 import org.seqshard.wire.PartsRequest;
-import org.seqshard.wire.Range;
-import org.seqshard.wire.SliceHead;
 
 /** Finds on this node the parts that a {@link PartsRequest} asks for. */
 public final class PartSource {
@@ -41,37 +37,18 @@ public final class PartSource {
 
   public List<MemorySegment> read(PartsRequest request) {
     return switch (request.getPartsCase()) {
-      case UPLOADS -> Slice.toParts(slices(request.getUploads()));
+      case UPLOADS -> uploads.slices(request.getUploads());
+      case STRETCHES -> uploads.templates().stretches(request.getStretches());
+      case WHOLE_UPLOADS ->
+          request.getWholeUploads().getUploadsList().stream()
+              .map(u -> uploads.open(u).whole())
+              .toList();
+      case WHOLE_TEMPLATE -> List.of(uploads.templates().open(request.getWholeTemplate()).whole());
       case DIRECTORY -> List.of(new StagedGenome(uploads.open(request.getDirectory())).directory());
       case SUFFIXES -> suffixes(request.getSuffixes());
       case STORED -> stored(request.getStored());
       case PARTS_NOT_SET -> List.of();
     };
-  }
-
-  private List<Slice> slices(PartsRequest.Slices request) {
-    List<Slice> slices = new ArrayList<>();
-    for (Addition addition : request.getAdditionsList()) {
-      StoredFile file = uploads.open(addition.getUpload());
-      slices.addAll(cut(addition, file, request.getRange()));
-    }
-    return slices;
-  }
-
-  private static List<Slice> cut(Addition addition, StoredFile file, Range range) {
-    int low = (int) range.getLow().getKey();
-    int high = (int) range.getHigh().getKey();
-    var head = SliceHead.newBuilder().setSample(addition.getSample());
-    if (!addition.getTrack().isEmpty()) {
-      head.setTrack(addition.getTrack()).setGeneration(addition.getGeneration());
-      return List.of(new Slice(head.build(), new StagedTrack(file).slice(low, high)));
-    }
-    var genome = new StagedGenome(file);
-    var bins = new Slice(head.build(), genome.slice(low, high));
-    int key = DirectoryFiles.keyOf(addition.getSample());
-    return low <= key && key < high
-        ? List.of(bins, new Slice(head.setDirectory(true).build(), genome.directory()))
-        : List.of(bins);
   }
 
   private List<MemorySegment> suffixes(PartsRequest.Suffixes request) {

@@ -3,16 +3,19 @@ package org.seqshard.ingest.upload;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
+import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.ContigLengths;
@@ -23,7 +26,10 @@ import org.seqshard.index.bins.ContigRoom;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.GenomeStager;
 import org.seqshard.index.bins.Guide;
+import org.seqshard.index.delta.Template;
 import org.seqshard.index.regions.TrackStager;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.ingest.export.StoredSample;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Parts;
@@ -32,6 +38,7 @@ import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.Upload;
@@ -47,6 +54,7 @@ public final class Staging implements AutoCloseable {
   private final Catalog catalog;
   private final Guide guide;
   private final Uploads uploads;
+  private final SecondCopies seconds;
   private final Parts parts;
   private final Path scratch;
   private final Workers workers = new Workers("upload", AT_ONCE);
@@ -59,32 +67,104 @@ public final class Staging implements AutoCloseable {
   private record TrackFile(InputStream raw, String name, RegionOptions options) {}
 
   /** The sample as errors name it, and its {@link SampleRecord#getCut cut}. */
-  private record Target(String label, String cut, Directory directory) {}
+  private record Target(String label, String cut, Directory directory, List<String> holders) {}
 
-  public Staging(Catalog catalog, Guide guide, Uploads uploads, Parts parts, Path scratch) {
+  public Staging(
+      Catalog catalog,
+      Guide guide,
+      Uploads uploads,
+      SecondCopies seconds,
+      Parts parts,
+      Path scratch) {
     this.catalog = catalog;
     this.guide = guide;
     this.uploads = uploads;
+    this.seconds = seconds;
     this.parts = parts;
     this.scratch = scratch;
   }
 
-  public GenomeReceipt genome(GenomeStager.Form form, InputStream raw, String fileName) {
+  /** Takes the words of a {@link Template}, unless a purge has come since this one. */
+  public TemplateReceipt template(InputStream raw, Optional<Long> purged) {
+    long known = purged.orElseGet(() -> catalog.current().head().getPurgedVersion());
+    requireNoPurgeSince(known);
+    FileRef file =
+        seconds.whileTemplateArrives(() -> admit(workspace -> keepTemplate(raw, workspace)));
+    try {
+      requireNoPurgeSince(known);
+    } catch (SeqshardException e) {
+      uploads.templates().discard(file.getName());
+      throw e;
+    }
+    return new TemplateReceipt(file.getName(), known);
+  }
+
+  private FileRef keepTemplate(InputStream raw, Workspace workspace) throws IOException {
+    try (FileOutput out = workspace.store().create(FileKind.TEMPLATE)) {
+      byte[] buffer = new byte[1 << 16];
+      for (int read; (read = raw.read(buffer)) >= 0; ) {
+        out.write(MemorySegment.ofArray(buffer).asSlice(0, read));
+      }
+      FileRef file = out.finish();
+      uploads.templates().add(file, workspace);
+      return file;
+    }
+  }
+
+  private void requireNoPurgeSince(long purged) {
+    if (catalog.current().head().getPurgedVersion() > purged) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT, "A purge has come since this template was made. Make a new one.");
+    }
+  }
+
+  /**
+   * Stages a genome.
+   *
+   * @param template the name of the one that the genome's pieces copy from
+   * @param secondUrl the node that the sender would like to hold a copy
+   */
+  public GenomeReceipt genome(
+      GenomeStager.Form form,
+      InputStream raw,
+      String fileName,
+      Optional<String> template,
+      Optional<String> secondUrl) {
     int radius = catalog.current().settings().getBinRadius();
+    Optional<StoredFile> words = template.map(uploads.templates()::open);
     return admit(
         workspace -> {
-          var staged = GenomeStager.stage(form, raw, fileName, radius, guide, workspace.store());
+          Template text = words.map(file -> Template.of(file.readAll())).orElse(Template.NONE);
+          var source = new GenomeStager.Source(form, raw, fileName, text);
+          var staged = GenomeStager.stage(source, radius, guide, workspace.store());
           var upload =
               Upload.newBuilder()
                   .setFile(staged.file())
                   .setDigest(staged.digest())
+                  .setCut(staged.cut())
                   .setContigs(staged.contigs())
                   .setBases(staged.bases())
                   .setVersion(catalog.current().version())
                   .setLabel(Ascii.truncate(fileName, LABEL_CHARS, "..."));
-          return new GenomeReceipt(
-              Receipts.of(uploads.add(upload, workspace)), staged.contigs(), staged.bases());
+          words.ifPresent(
+              file ->
+                  upload.getTemplateBuilder().setName(file.ref().getName()).setBytes(file.size()));
+          upload.setSecondNode(
+              seconds.choose(node -> secondUrl.equals(Optional.of(node.getHttpUrl()))));
+          return new GenomeReceipt(keep(upload, workspace), staged.contigs(), staged.bases());
         });
+  }
+
+  /** Returns the receipt. */
+  private String keep(Upload.Builder staged, Workspace workspace) {
+    Upload upload =
+        staged
+            .setNode(catalog.self().getNode())
+            .setId(ThreadLocalRandom.current().nextLong())
+            .build();
+    uploads.add(upload, workspace);
+    seconds.add(upload);
+    return Receipts.of(upload);
   }
 
   public TrackReceipt track(
@@ -104,7 +184,9 @@ public final class Staging implements AutoCloseable {
     String label = Objects.requireNonNullElse(target.sample(), genome.getLabel());
     try (var _ = ContigRoom.of(genome.getContigs())) {
       return stage(
-          file, new Target(label, genome.getFile().getName(), directoryOf(genome)), workspace);
+          file,
+          new Target(label, genome.getCut(), directoryOf(genome), Uploads.holders(genome)),
+          workspace);
     }
   }
 
@@ -115,7 +197,7 @@ public final class Staging implements AutoCloseable {
       try (var _ = ContigRoom.of(sample.getContigs())) {
         Directory directory =
             new StoredSample(catalog, parts, pin.state(), sample.getId()).directory();
-        return stage(file, new Target(name, sample.getCut(), directory), workspace);
+        return stage(file, new Target(name, sample.getCut(), directory, List.of()), workspace);
       }
     }
   }
@@ -134,18 +216,21 @@ public final class Staging implements AutoCloseable {
               .setDigest(staged.digest())
               .setRegions(staged.regions())
               .setLongestRegion(staged.longest())
-              .setCut(genome.cut());
-      return new TrackReceipt(
-          Receipts.of(uploads.add(upload, workspace)), staged.regions(), summary.skipped());
+              .setCut(genome.cut())
+              .setSecondNode(seconds.choose(node -> genome.holders().contains(node.getName())));
+      return new TrackReceipt(keep(upload, workspace), staged.regions(), summary.skipped());
     }
   }
 
   private Directory directoryOf(Upload genome) {
-    if (!catalog.current().nodes().containsKey(genome.getNode())) {
+    // A receipt comes from a client, and must not make this node call an address of its choosing.
+    List<String> holders =
+        Uploads.holders(genome).stream().filter(catalog.current().nodes()::containsKey).toList();
+    if (holders.isEmpty()) {
       throw Receipts.lost(List.of(genome));
     }
     var request = PartsRequest.newBuilder().setDirectory(genome);
-    try (Parts.Pulled pulled = parts.pull(Map.of(genome.getNode(), request.build()))) {
+    try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(holders, request.build())))) {
       return Directory.read(pulled.only().getFirst());
     } catch (SeqshardException e) {
       throw NodeCalls.culprit(e).isPresent() ? Receipts.lost(List.of(genome)) : e;

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
@@ -15,7 +16,7 @@ import org.seqshard.wire.IngestGrpc.IngestBlockingStub;
 import org.seqshard.wire.Upload;
 import org.seqshard.wire.UploadList;
 
-/** Asks after uploads at the nodes that took them. */
+/** Asks after uploads at the nodes that hold them. */
 public final class UploadHolders {
   private static final int DEADLINE_SECONDS = 15;
 
@@ -29,9 +30,10 @@ public final class UploadHolders {
     this.calls = calls;
   }
 
-  /** Throws UPLOAD_LOST, naming them, if any are gone or out of reach. */
+  /** Throws UPLOAD_LOST, naming them, if any have no holder within reach. */
   public void require(List<Upload> uploads) {
-    List<Upload> lost = ask(uploads, IngestBlockingStub::holdUploads);
+    List<Upload> missed = ask(uploads, Upload::getNode, IngestBlockingStub::holdUploads);
+    List<Upload> lost = ask(missed, Upload::getSecondNode, IngestBlockingStub::holdUploads);
     if (!lost.isEmpty()) {
       throw Receipts.lost(lost);
     }
@@ -39,12 +41,14 @@ public final class UploadHolders {
 
   /** Those that are out of reach are left to expire. */
   public void discard(List<Upload> uploads) {
-    var _ = ask(uploads, IngestBlockingStub::discardUploads);
+    var _ = ask(uploads, Upload::getNode, IngestBlockingStub::discardUploads);
+    var _ = ask(uploads, Upload::getSecondNode, IngestBlockingStub::discardUploads);
   }
 
   /** The uploads in the nodes' answers, and those of nodes that gave none. */
-  private List<Upload> ask(List<Upload> uploads, Question question) {
-    Map<String, List<Upload>> byNode = uploads.stream().collect(groupingBy(Upload::getNode));
+  private List<Upload> ask(
+      List<Upload> uploads, Function<Upload, String> holder, Question question) {
+    Map<String, List<Upload>> byNode = uploads.stream().collect(groupingBy(holder));
     return InParallel.sideBySide(
             List.copyOf(byNode.entrySet()), own -> ask(own.getKey(), own.getValue(), question))
         .stream()

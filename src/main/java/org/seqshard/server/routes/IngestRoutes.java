@@ -25,6 +25,7 @@ public record IngestRoutes(Loads loads) {
     return List.of(
         Route.post("/v1/uploads/genome", Access.ADMIN, this::uploadGenome),
         Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
+        Route.post("/v1/uploads/template", Access.ADMIN, this::uploadTemplate),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
         Route.post("/v1/changes", Access.ADMIN, this::commit),
@@ -37,7 +38,17 @@ public record IngestRoutes(Loads loads) {
   }
 
   private void uploadPackedGenome(Exchange exchange) throws IOException {
-    exchange.sendJson(loads.uploadPackedGenome(upload(exchange), fileName(exchange)));
+    exchange.sendJson(
+        loads.uploadPackedGenome(
+            upload(exchange),
+            fileName(exchange),
+            exchange.parameter("template"),
+            exchange.parameter("second")));
+  }
+
+  private void uploadTemplate(Exchange exchange) throws IOException {
+    exchange.sendJson(
+        loads.uploadTemplate(upload(exchange), exchange.number("purged", 0, Long.MAX_VALUE)));
   }
 
   private void uploadTrack(Exchange exchange) throws IOException {

@@ -9,9 +9,12 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.sheet.SampleSheet;
+import org.seqshard.tools.cli.local.ClusterFolder;
 import org.seqshard.tools.client.Client;
 import org.seqshard.tools.client.DryRun;
 import org.seqshard.tools.client.Loader;
+import org.seqshard.tools.client.Progress;
+import org.seqshard.tools.client.SentSamples;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,8 +54,9 @@ final class LoadCommand implements Callable<Integer> {
 
   static void load(Client client, List<SampleInput> samples, boolean replace) {
     Outcome outcome;
-    try (var progress = new ProgressDisplay("Loading", Loader.bytes(samples))) {
-      outcome = Loader.load(client, samples, replace, progress);
+    try (var progress = new ProgressDisplay("Loading", Loader.bytes(samples));
+        var loader = loader(client, samples.size(), progress)) {
+      outcome = loader.batch(samples).commit(replace);
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.OUTCOME_UNKNOWN
           || e.code() == ErrorCode.INTERNAL
@@ -65,6 +69,11 @@ final class LoadCommand implements Callable<Integer> {
       System.err.println("These samples were loaded before, so nothing was added.");
     }
     System.out.println("version " + outcome.version());
+  }
+
+  static Loader loader(Client client, int genomes, Progress progress) {
+    return new Loader(
+        client, genomes, progress, SentSamples.in(ClusterFolder.home().resolve("sent"), progress));
   }
 
   private static void check(List<SampleInput> samples) {

@@ -44,8 +44,13 @@ final class ProgressDisplay implements Progress, AutoCloseable {
   }
 
   @Override
+  public void skipped(long bytes) {
+    bar.maxHint(Math.max(1, bar.getMax() - bytes));
+  }
+
+  @Override
   public void committing() {
-    bar.stepTo(bar.getMax()).setExtraMessage("indexing");
+    bar.setExtraMessage("indexing");
   }
 
   @Override

@@ -1,10 +1,16 @@
 package org.seqshard.tools.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Outcome;
@@ -62,59 +68,63 @@ final class SynthCommand implements Callable<Integer> {
       System.out.println(CohortFiles.write(cohort, first, first + samples, destination.folder));
       return ExitCode.OK;
     }
-    try (Client client = connection.open()) {
-      // Knowing many nodes, it outlives those that it was told of.
-      Client wide = client.widened();
-      for (int from = first; from < first + samples; from += batch) {
-        load(wide, cohort.samples(from, Math.min(from + batch, first + samples)));
-      }
+    List<SampleInput> all = cohort.samples(first, first + samples);
+    try (Client client = connection.open();
+        var progress = new ProgressDisplay("Loading", Loader.bytes(all));
+        var loader = LoadCommand.loader(client, samples, progress)) {
+      load(loader, Lists.partition(all, batch), progress);
     }
     return ExitCode.OK;
   }
 
-  /** Notes when a batch's uploads were last done. */
-  private static final class Timer implements Progress {
-    final Stopwatch whole = Stopwatch.createStarted();
-    double uploadSeconds;
-
-    double seconds() {
-      return whole.elapsed().toMillis() / 1e3;
+  /** Each batch is uploaded while the one before it is built. */
+  private static void load(Loader loader, List<List<SampleInput>> batches, Progress progress) {
+    CompletableFuture<Void> building = CompletableFuture.completedFuture(null);
+    for (List<SampleInput> samples : batches) {
+      var watch = Stopwatch.createStarted();
+      Loader.Batch batch = loader.batch(samples);
+      patiently(batch::upload, progress);
+      double uploadSeconds = watch.elapsed().toMillis() / 1e3;
+      await(building);
+      Runnable commit =
+          () -> {
+            Outcome outcome = batch.commit(false);
+            progress.remark(
+                "%s to %s %s %.1f s, %.1f s of it to upload."
+                    .formatted(
+                        samples.getFirst().name(),
+                        samples.getLast().name(),
+                        outcome.changed() ? "took" : "were loaded before, and took",
+                        watch.elapsed().toMillis() / 1e3,
+                        uploadSeconds));
+            System.out.println("version " + outcome.version());
+          };
+      building =
+          CompletableFuture.runAsync(() -> patiently(commit, progress), Thread::startVirtualThread);
     }
-
-    @Override
-    public void committing() {
-      uploadSeconds = seconds();
-    }
-
-    @Override
-    public void remark(String text) {
-      System.err.println(Terminal.printable(text));
-    }
+    await(building);
   }
 
-  private static void load(Client client, List<SampleInput> batch) {
-    var timer = new Timer();
-    Outcome outcome = loadPatiently(client, batch, timer);
-    System.err.printf(
-        "%s to %s %s %.1f s, %.1f s of it to upload.%n",
-        batch.getFirst().name(),
-        batch.getLast().name(),
-        outcome.changed() ? "took" : "were loaded before, and took",
-        timer.seconds(),
-        timer.uploadSeconds);
-    System.out.println("version " + outcome.version());
+  private static void await(CompletableFuture<Void> work) {
+    try {
+      work.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
   }
 
   /** A batch is safe to repeat, and nobody watches a sender that runs for an hour. */
-  private static Outcome loadPatiently(Client client, List<SampleInput> batch, Timer timer) {
+  private static void patiently(Runnable step, Progress progress) {
     for (int tried = 1; ; tried++) {
       try {
-        return Loader.load(client, batch, false, timer);
+        step.run();
+        return;
       } catch (SeqshardException e) {
         if (e.code().httpStatus() < 500 || tried == MOST_TRIES) {
           throw e;
         }
-        timer.remark("Trying the batch again. " + e.getMessage());
+        progress.remark("Trying the batch again. " + e.getMessage());
       }
     }
   }

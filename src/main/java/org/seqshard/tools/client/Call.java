@@ -2,14 +2,24 @@ package org.seqshard.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterators;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Json;
 
 /** A request that any node can be sent, more than once if need be. */
 public record Call(String method, String target, BodyPublisher body) {
+  private static final int STEP_BYTES = 1 << 18;
+
   public static Call get(String path) {
     return new Call("GET", path, BodyPublishers.noBody());
   }
@@ -24,6 +34,23 @@ public record Call(String method, String target, BodyPublisher body) {
 
   public static Call post(String path, Object json) {
     return new Call("POST", path, BodyPublishers.ofByteArray(Json.write(json)));
+  }
+
+  /** The same call with a body that is read as it is sent. */
+  Call sending(Supplier<InputStream> stream) {
+    return new Call(method, target, BodyPublishers.ofInputStream(stream));
+  }
+
+  Call sending(MemorySegment bytes) {
+    return sending(
+        () ->
+            new SequenceInputStream(
+                Iterators.asEnumeration(
+                    LongStream.iterate(0, at -> at < bytes.byteSize(), at -> at + STEP_BYTES)
+                        .mapToObj(
+                            at -> bytes.asSlice(at, Math.min(STEP_BYTES, bytes.byteSize() - at)))
+                        .map(step -> new ByteArrayInputStream(step.toArray(ValueLayout.JAVA_BYTE)))
+                        .iterator())));
   }
 
   /** Adds a parameter to the URL, unless its value is null. */

@@ -226,6 +226,11 @@ public final class Client implements AutoCloseable {
     return new Retries(patience);
   }
 
+  static SeqshardException interrupted(@Nullable InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new SeqshardException(ErrorCode.CANCELLED, "The call was interrupted.", cause);
+  }
+
   static SeqshardException unknown(SeqshardException last) {
     return new SeqshardException(
         ErrorCode.OUTCOME_UNKNOWN,

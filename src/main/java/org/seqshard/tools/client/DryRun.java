@@ -17,7 +17,7 @@ public final class DryRun {
 
   /** The first problem of every file that has one. */
   public static List<String> problems(List<SampleInput> samples, Progress progress) {
-    Loader.check(samples);
+    Loader.checkLimits(samples.stream().map(SampleFiles::of));
     int threads = Runtime.getRuntime().availableProcessors();
     return InParallel.map(samples, threads, sample -> problems(sample, progress)).stream()
         .flatMap(List::stream)
@@ -33,7 +33,7 @@ public final class DryRun {
     } catch (SeqshardException e) {
       problems.add(e.getMessage());
     } catch (IOException e) {
-      problems.add(Uploader.unreadable(sample.fasta(), e).getMessage());
+      problems.add(WatchedFile.unreadable(sample.fasta(), e).getMessage());
     }
     for (TrackInput track : sample.tracks().values()) {
       try {
@@ -43,7 +43,7 @@ public final class DryRun {
       } catch (SeqshardException e) {
         problems.add(e.getMessage());
       } catch (IOException e) {
-        problems.add(Uploader.unreadable(track.file(), e).getMessage());
+        problems.add(WatchedFile.unreadable(track.file(), e).getMessage());
       }
     }
     progress.sent(Loader.bytes(List.of(sample)));

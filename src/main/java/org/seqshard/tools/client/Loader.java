@@ -1,28 +1,28 @@
 package org.seqshard.tools.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
-import java.net.URI;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
-import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.Amendment;
 import org.seqshard.formats.sheet.SampleInput;
-import org.seqshard.formats.text.InputFile;
 
-/** Loads one batch: uploads its files across the cluster, and commits them as one version. */
-public final class Loader {
+/** Loads batches: uploads the files of each across the cluster, and commits them as one version. */
+public final class Loader implements AutoCloseable {
   /** A round fails only if a node loses its uploads during it. */
   private static final int ROUNDS = 10;
 
@@ -31,172 +31,172 @@ public final class Loader {
 
   private final Client client;
   private final Progress progress;
+  private final SentSamples notes;
   private final Uploader uploader;
-  private final Map<String, Change.Sample> uploaded = new ConcurrentHashMap<>();
-  private final Queue<String> uploads = new ConcurrentLinkedQueue<>();
 
-  /** Without a FASTA file, it amends a stored sample. */
-  private record Row(
-      String name,
-      @Nullable InputFile fasta,
-      @Nullable List<String> tags,
-      Map<String, String> attributes,
-      Map<String, TrackInput> tracks) {
-    long bytes() {
-      return (fasta == null ? 0 : fasta.bytes()) + Loader.bytes(tracks);
-    }
-  }
-
-  private Loader(Client client, Progress progress) {
-    this.client = client;
+  /** For about so many genomes in all its batches. */
+  public Loader(Client client, int genomes, Progress progress, SentSamples notes) {
+    this.client = client.widened();
     this.progress = progress;
-    this.uploader = new Uploader(client, progress);
+    this.notes = notes;
+    this.uploader = new Uploader(this.client, genomes, progress);
   }
 
   public static Outcome load(Client client, List<SampleInput> samples) {
     return load(client, samples, false, Progress.SILENT);
   }
 
-  /**
-   * Returns once the batch is acknowledged. After any failure but OUTCOME_UNKNOWN, nothing was
-   * loaded.
-   *
-   * @param replace whether stored samples of the same names give way
-   */
+  /** Loads one batch, as {@link Batch#commit} does. */
   public static Outcome load(
       Client client, List<SampleInput> samples, boolean replace, Progress progress) {
-    return run(client, rows(samples), replace, progress);
-  }
-
-  private static List<Row> rows(List<SampleInput> samples) {
-    return samples.stream()
-        .map(s -> new Row(s.name(), s.fasta(), s.tags(), s.attributes(), s.tracks()))
-        .toList();
-  }
-
-  /** Like {@link #load}, for samples that are stored already. */
-  public static Outcome amend(
-      Client client, List<Amendment> amendments, boolean replace, Progress progress) {
-    var rows =
-        amendments.stream().map(a -> new Row(a.name(), null, a.tags(), a.attributes(), a.tracks()));
-    return run(client, rows.toList(), replace, progress);
-  }
-
-  private static Outcome run(Client client, List<Row> samples, boolean replace, Progress progress) {
-    checkLimits(samples);
-    var loader = new Loader(client.widened(), progress);
-    try {
-      return loader.load(samples, replace);
-    } catch (SeqshardException e) {
-      if (e.code().httpStatus() < 500) {
-        loader.discardUploads();
-      }
-      throw e;
+    try (var loader = new Loader(client, samples.size(), progress, SentSamples.UNNOTED)) {
+      return loader.batch(samples).commit(replace);
     }
   }
 
-  /** Refuses a batch that no cluster would take, before any of it is sent. */
-  static void check(List<SampleInput> samples) {
-    checkLimits(rows(samples));
+  /** Changes samples that are stored already, as {@link Batch#commit} does. */
+  public static Outcome amend(
+      Client client, List<Amendment> amendments, boolean replace, Progress progress) {
+    try (var loader = new Loader(client, 0, progress, SentSamples.UNNOTED)) {
+      return loader.new Batch(amendments.stream().map(SampleFiles::of).toList()).commit(replace);
+    }
   }
 
-  private static void checkLimits(List<Row> rows) {
-    var unsent =
-        rows.stream()
-            .map(
-                row ->
-                    new Change.Sample(
-                        row.name(),
-                        null,
-                        row.tags(),
-                        row.attributes(),
-                        Maps.transformValues(row.tracks(), _ -> "")));
-    ChangeRules.check(new Change(unsent.toList(), false, null));
+  public Batch batch(List<SampleInput> samples) {
+    return new Batch(samples.stream().map(SampleFiles::of).toList());
   }
 
-  /** The bytes that a load of these samples sends. */
+  /** The bytes that a load of these samples reads. */
   public static long bytes(List<SampleInput> samples) {
-    return samples.stream().mapToLong(s -> s.fasta().bytes() + bytes(s.tracks())).sum();
+    return samples.stream().mapToLong(sample -> SampleFiles.of(sample).bytes()).sum();
   }
 
   public static long bytes(Map<String, TrackInput> tracks) {
     return tracks.values().stream().mapToLong(track -> track.file().bytes()).sum();
   }
 
-  private Outcome load(List<Row> samples, boolean replace) {
-    List<Row> missing = samples;
-    for (int round = 1; ; round++) {
+  /** Refuses a batch that no cluster would take, before any of it is sent. */
+  static void checkLimits(Stream<SampleFiles> samples) {
+    var unsent =
+        samples.map(
+            s -> s.toChange(new SampleFiles.Sent(null, Maps.transformValues(s.tracks(), _ -> ""))));
+    ChangeRules.check(new Change(unsent.toList(), false, null));
+  }
+
+  /** Samples that become one version. After a failure of the cluster it can be tried again. */
+  public final class Batch {
+    private final List<SampleFiles> samples;
+    private final Map<String, SampleFiles.Sent> sent = new ConcurrentHashMap<>();
+    private final Set<String> resumed = new HashSet<>();
+    private final Queue<String> receipts = new ConcurrentLinkedQueue<>();
+
+    private Batch(List<SampleFiles> samples) {
+      checkLimits(samples.stream());
+      this.samples = samples;
+      samples.forEach(sample -> notes.find(sample).ifPresent(earlier -> resume(sample, earlier)));
+      if (!resumed.isEmpty()) {
+        progress.remark(
+            "Going on after the %d samples that were sent before.".formatted(resumed.size()));
+      }
+    }
+
+    private void resume(SampleFiles sample, SampleFiles.Sent earlier) {
+      sent.put(sample.name(), earlier);
+      resumed.add(sample.name());
+      receipts.addAll(earlier.receipts());
+      progress.skipped(sample.bytes());
+    }
+
+    /** Sends the samples that no node has yet. */
+    public void upload() {
+      List<SampleFiles> missing =
+          samples.stream().filter(s -> !sent.containsKey(s.name())).toList();
+      int threads = Math.max(FEWEST_STREAMS, 2 * Runtime.getRuntime().availableProcessors());
       try {
-        uploadAll(missing);
-        progress.committing();
-        return client.commit(
-            new Change(samples.stream().map(s -> uploaded.get(s.name())).toList(), replace, null));
+        var _ = InParallel.map(missing, Math.min(threads, 4 * client.nodes().size()), this::upload);
       } catch (SeqshardException e) {
-        if (e.code() == ErrorCode.UPLOAD_LOST && round < ROUNDS) {
-          forget(e.details().get("uploads") instanceof List<?> lost ? lost : List.copyOf(uploads));
-          missing = samples.stream().filter(s -> !uploaded.containsKey(s.name())).toList();
-          progress.remark(
-              "A node lost %d samples' files. Sending them again.".formatted(missing.size()));
-          progress.sent(-missing.stream().mapToLong(Row::bytes).sum());
-        } else {
-          // A commit of an earlier round may have been made before its node died.
-          throw round > 1 && e.code().httpStatus() == 503 ? Client.unknown(e) : e;
+        throw abandonIfRefused(e);
+      }
+    }
+
+    private SampleFiles.Sent upload(SampleFiles sample) {
+      SampleFiles.Sent own = uploader.upload(sample, receipts::add);
+      sent.put(sample.name(), own);
+      notes.add(sample, own);
+      return own;
+    }
+
+    /**
+     * Uploads what is missing, and returns once the batch is acknowledged. After any failure but
+     * OUTCOME_UNKNOWN, nothing was loaded.
+     *
+     * @param replace whether stored samples of the same names give way
+     */
+    public Outcome commit(boolean replace) {
+      boolean triedBefore = false;
+      for (int round = 1; ; triedBefore = true) {
+        try {
+          upload();
+          progress.committing();
+          var all = samples.stream().map(s -> s.toChange(requireNonNull(sent.get(s.name()))));
+          Outcome outcome = client.commit(new Change(all.toList(), replace, null));
+          samples.forEach(notes::remove);
+          return outcome;
+        } catch (SeqshardException e) {
+          if (e.code() != ErrorCode.UPLOAD_LOST || round == ROUNDS) {
+            // A commit of an earlier round may have been made before its node died.
+            throw triedBefore && e.code().httpStatus() == 503
+                ? Client.unknown(e)
+                : abandonIfRefused(e);
+          }
+          List<String> lost =
+              forget(
+                  e.details().get("uploads") instanceof List<?> named
+                      ? named
+                      : List.copyOf(receipts));
+          // What an earlier run sent may all be gone, and an error names only so many.
+          round += resumed.removeAll(Set.copyOf(lost)) ? 0 : 1;
         }
       }
     }
-  }
 
-  private void uploadAll(List<Row> samples) {
-    int threads = Math.max(FEWEST_STREAMS, Runtime.getRuntime().availableProcessors());
-    var _ = InParallel.map(samples, Math.min(threads, 4 * client.nodes().size()), this::upload);
-  }
-
-  private Change.Sample upload(Row sample) {
-    Change.Sample staged = uploader.onSomeNode(node -> uploadTo(node, sample));
-    uploaded.put(sample.name(), staged);
-    return staged;
-  }
-
-  private Change.Sample uploadTo(URI node, Row sample) {
-    String genome = null;
-    if (sample.fasta() != null) {
-      genome = uploader.genome(node, sample.fasta()).upload();
-      uploads.add(genome);
-    }
-    TrackTarget target =
-        genome == null
-            ? new TrackTarget.OfSample(sample.name())
-            : new TrackTarget.OfUpload(genome, sample.name());
-    Map<String, String> tracks = new HashMap<>();
-    sample
-        .tracks()
-        .forEach(
-            (name, track) -> {
-              String upload = uploader.track(node, sample.name(), track, target).upload();
-              uploads.add(upload);
-              tracks.put(name, upload);
-            });
-    return new Change.Sample(sample.name(), genome, sample.tags(), sample.attributes(), tracks);
-  }
-
-  private void forget(List<?> lost) {
-    uploaded
-        .values()
-        .removeIf(
-            s ->
-                (s.genome() != null && lost.contains(s.genome()))
-                    || s.tracks().values().stream().anyMatch(lost::contains));
-  }
-
-  private void discardUploads() {
-    if (uploads.isEmpty()) {
-      return;
-    }
-    try {
-      client.send(Call.post("/v1/uploads/discard", uploads)).close();
-    } catch (SeqshardException e) {
+    /** Returns the names of the samples that have to be sent again. */
+    private List<String> forget(List<?> lostReceipts) {
+      Set<?> gone = Set.copyOf(lostReceipts);
+      List<SampleFiles> lost =
+          samples.stream()
+              .filter(
+                  s ->
+                      requireNonNull(sent.get(s.name())).receipts().stream()
+                          .anyMatch(gone::contains))
+              .toList();
+      for (SampleFiles sample : lost) {
+        sent.remove(sample.name());
+        notes.remove(sample);
+        progress.sent(-sample.bytes());
+      }
       progress.remark(
-          "The files sent so far stay on the nodes until they expire: " + e.getMessage());
+          "The nodes lost %d samples' files. Sending them again.".formatted(lost.size()));
+      return lost.stream().map(SampleFiles::name).toList();
     }
+
+    private SeqshardException abandonIfRefused(SeqshardException failure) {
+      if (failure.code().httpStatus() < 500 && !receipts.isEmpty()) {
+        samples.forEach(notes::remove);
+        try {
+          client.send(Call.post("/v1/uploads/discard", receipts)).close();
+        } catch (SeqshardException e) {
+          progress.remark(
+              "The files sent so far stay on the nodes until they expire: " + e.getMessage());
+        }
+        receipts.clear();
+      }
+      return failure;
+    }
+  }
+
+  @Override
+  public void close() {
+    uploader.close();
   }
 }

@@ -7,6 +7,9 @@ public interface Progress {
   /** More bytes of the input files have been sent; negative if some must be sent again. */
   default void sent(long bytes) {}
 
+  /** These bytes of them were sent by an earlier run. */
+  default void skipped(long bytes) {}
+
   default void committing() {}
 
   /** Something that the user should know, though the load goes on. */

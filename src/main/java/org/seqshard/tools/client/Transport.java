@@ -148,8 +148,7 @@ final class Transport implements AutoCloseable {
       throw lostContact(node, e);
     } catch (InterruptedException e) {
       reply.cancel(true);
-      Thread.currentThread().interrupt();
-      throw new SeqshardException(ErrorCode.CANCELLED, "The call was interrupted.", e);
+      throw Client.interrupted(e);
     } finally {
       unwatch.run();
     }

@@ -1,164 +1,132 @@
 package org.seqshard.tools.client;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
-import org.apache.commons.io.function.IOFunction;
-import org.apache.commons.io.input.ProxyInputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
 import org.seqshard.common.api.TrackReceipt;
-import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.text.InputFile;
+import org.seqshard.tools.client.Destinations.Turn;
+import org.seqshard.tools.client.GenomeCoder.Coded;
 
-/** Sends files to whichever nodes are least busy with them, avoiding those that failed lately. */
-public final class Uploader {
-  private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
-
+/** Sends each sample's files to some node, and to another if that one fails. Thread-safe. */
+final class Uploader implements AutoCloseable {
   private final Client client;
   private final Progress progress;
-  private final List<Destination> destinations = new ArrayList<>();
+  private final GenomeCoder coder;
+  private final Destinations destinations;
 
-  /** Some uploads that belong on one node. They start again elsewhere if one fails. */
-  public interface Job<T> {
-    T run(URI node);
-  }
-
-  private static final class Destination {
-    final URI node;
-    int running;
-    int taken;
-    long avoidedUntilNanos = System.nanoTime();
-
-    Destination(URI node) {
-      this.node = node;
-    }
-  }
-
-  public Uploader(Client client, Progress progress) {
+  /** For a sender of about so many genomes. */
+  Uploader(Client client, int genomes, Progress progress) {
     this.client = client;
     this.progress = progress;
-    client.nodes().forEach(node -> destinations.add(new Destination(node)));
-    Collections.shuffle(destinations);
+    this.coder = new GenomeCoder(genomes, progress);
+    this.destinations = new Destinations(client.nodes(), genomes);
   }
 
-  public <T> T onSomeNode(Job<T> job) {
+  /** Tells of each receipt as it comes, since a later file may be refused. */
+  SampleFiles.Sent upload(SampleFiles sample, Consumer<String> receipts) {
+    InputFile fasta = sample.fasta();
+    while (true) {
+      try (Coded coded = fasta == null ? null : coder.code(fasta)) {
+        try {
+          return onSomeNode(coded, turn -> upload(turn, sample, coded, receipts));
+        } catch (SeqshardException e) {
+          if (fasta == null || coded == null || !coded.template().isPurged()) {
+            throw e;
+          }
+          progress.sent(-fasta.bytes());
+        }
+      }
+    }
+  }
+
+  private SampleFiles.Sent onSomeNode(@Nullable Coded coded, Function<Turn, SampleFiles.Sent> job) {
     var retries = client.retries();
     while (true) {
-      Destination destination = take();
-      try {
-        return job.run(destination.node);
-      } catch (SeqshardException e) {
-        if (e.code().httpStatus() == 503) {
-          avoid(destination);
+      SeqshardException failure;
+      try (Turn turn = destinations.take(coded == null ? null : coded.template())) {
+        try {
+          turn.bringTemplate(client);
+          return job.apply(turn);
+        } catch (SeqshardException e) {
+          failure = e;
+          if (e.code() == ErrorCode.UPLOAD_LOST) {
+            turn.lostTemplate();
+            failure = new SeqshardException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
+          } else if (e.code().httpStatus() == 503) {
+            turn.avoid();
+          }
         }
-        retries.pauseOrThrow(e);
-      } finally {
-        giveBack(destination);
       }
+      retries.pauseOrThrow(failure);
     }
   }
 
-  private synchronized Destination take() {
-    long now = System.nanoTime();
-    Destination best =
-        Collections.min(
-            destinations,
-            Comparator.<Destination>comparingLong(d -> Math.max(0, d.avoidedUntilNanos - now))
-                .thenComparingInt(d -> d.running)
-                .thenComparingInt(d -> d.taken));
-    best.running++;
-    best.taken++;
-    return best;
+  private SampleFiles.Sent upload(
+      Turn turn, SampleFiles sample, @Nullable Coded coded, Consumer<String> receipts) {
+    long done = 0;
+    try {
+      String genome = null;
+      if (sample.fasta() != null) {
+        genome = genome(turn, sample.fasta(), coded).upload();
+        receipts.accept(genome);
+        done += coded == null ? sample.fasta().bytes() : 0;
+      }
+      Call call =
+          Call.post("/v1/uploads/track").with("genome", genome).with("sample", sample.name());
+      Map<String, String> tracks = new HashMap<>();
+      for (var track : sample.tracks().entrySet()) {
+        String receipt = track(turn.node(), call, sample.name(), track.getValue());
+        receipts.accept(receipt);
+        tracks.put(track.getKey(), receipt);
+        done += track.getValue().file().bytes();
+      }
+      return new SampleFiles.Sent(genome, tracks);
+    } catch (SeqshardException e) {
+      progress.sent(-done);
+      throw e;
+    }
   }
 
-  private synchronized void giveBack(Destination destination) {
-    destination.running--;
+  private GenomeReceipt genome(Turn turn, InputFile fasta, @Nullable Coded coded) {
+    Call call = Call.post("/v1/uploads/packed-genome").with("file", fasta.name());
+    if (coded != null) {
+      Call delta = call.with("template", coded.template().name()).with("second", turn.second());
+      return client
+          .send(turn.node(), delta.sending(coded.pieces().read()))
+          .json(GenomeReceipt.class);
+    }
+    return WatchedFile.read(
+        fasta,
+        progress,
+        in -> {
+          try (var pieces = new PackingStream(in, fasta.name())) {
+            return client.send(turn.node(), call.sending(() -> pieces)).json(GenomeReceipt.class);
+          }
+        });
   }
 
-  private synchronized void avoid(Destination destination) {
-    destination.avoidedUntilNanos = System.nanoTime() + AVOIDED_FOR.toNanos();
-  }
-
-  public GenomeReceipt genome(URI node, InputFile fasta) {
-    Call call = Call.post("/v1/uploads/packed-genome");
-    return send(node, call, fasta, in -> new PackingStream(in, fasta.name()), GenomeReceipt.class);
-  }
-
-  public TrackReceipt track(URI node, String sample, TrackInput track, TrackTarget target) {
-    Call call =
-        switch (target) {
-          case TrackTarget.OfUpload(String upload, _) ->
-              Call.post("/v1/uploads/track").with("genome", upload).with("sample", sample);
-          case TrackTarget.OfSample(String name) ->
-              Call.post("/v1/uploads/track").with("sample", name);
-        };
+  private String track(URI node, Call call, String sample, TrackInput track) {
+    Call upload = call.with("options", track.options().encode()).with("file", track.file().name());
     TrackReceipt receipt =
-        send(
-            node,
-            call.with("options", track.options().encode()),
+        WatchedFile.read(
             track.file(),
-            in -> in,
-            TrackReceipt.class);
+            progress,
+            in -> client.send(node, upload.sending(() -> in)).json(TrackReceipt.class));
     Remarks.on(sample, track.file(), receipt.regions(), receipt.skipped())
         .forEach(progress::remark);
-    return receipt;
+    return receipt.upload();
   }
 
-  private <T> T send(
-      URI node,
-      Call call,
-      InputFile file,
-      IOFunction<InputStream, InputStream> encoding,
-      Class<T> receipt) {
-    try (var in = new Watched(file)) {
-      try (InputStream body = encoding.apply(in)) {
-        var upload =
-            new Call(call.method(), call.target(), BodyPublishers.ofInputStream(() -> body));
-        return client.send(node, upload.with("file", file.name())).json(receipt);
-      } catch (SeqshardException e) {
-        progress.sent(-in.bytes);
-        throw e;
-      }
-    } catch (IOException e) {
-      throw unreadable(file, e);
-    }
-  }
-
-  static SeqshardException unreadable(InputFile file, IOException cause) {
-    return new SeqshardException(
-        ErrorCode.BAD_INPUT, file.name() + ": cannot be read: " + cause + ".", cause);
-  }
-
-  /** Reports progress, and tells a fault of the file from one of the network. */
-  private final class Watched extends ProxyInputStream {
-    private final InputFile file;
-    private long bytes;
-
-    Watched(InputFile file) throws IOException {
-      super(file.open());
-      this.file = file;
-    }
-
-    @Override
-    protected void afterRead(int length) {
-      if (length > 0) {
-        bytes += length;
-        progress.sent(length);
-      }
-    }
-
-    @Override
-    protected void handleIOException(IOException e) {
-      throw unreadable(file, e);
-    }
+  @Override
+  public void close() {
+    coder.close();
   }
 }

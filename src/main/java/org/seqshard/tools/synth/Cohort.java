@@ -99,6 +99,7 @@ public final class Cohort {
           new InputFile(
               name + "." + track + ".bed",
               spec.bases() / BASES_A_BED_BYTE,
+              spec + name + track,
               () -> bed(sample, track));
       tracks.put(track, new TrackInput(file, RegionOptions.DEFAULT));
     }
@@ -106,6 +107,7 @@ public final class Cohort {
         new InputFile(
             name + ".fa",
             spec.bases() + spec.bases() / FastaChunks.LINE_BASES,
+            spec + name,
             () -> FastaChunks.open(assemblies.getUnchecked(sample)));
     return new SampleInput(name, tags(sample), Map.of(), fasta, tracks);
   }

@@ -6,8 +6,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.seqshard.common.SeqshardException;
@@ -22,6 +25,7 @@ import org.seqshard.wire.UserRecord;
 public final class MemoryCatalog {
   public static final String ADMIN_TOKEN = "admin-token";
 
+  private final Map<String, CompletableFuture<Void>> pauses = new ConcurrentHashMap<>();
   private final List<Consumer<CatalogState>> listeners = new ArrayList<>();
   private final Map<String, Duration> down = new HashMap<>();
   private final Queue<Long> pinned = new PriorityQueue<>();
@@ -70,6 +74,11 @@ public final class MemoryCatalog {
     return new Outcome.Done(state.index(), state.version());
   }
 
+  /** Until then, each of the node's threads stops when it next looks at the catalog. */
+  public void pause(String node, CompletableFuture<Void> until) {
+    pauses.put(node, until);
+  }
+
   /** The catalog as this node sees it. The first node that is up leads. */
   public Catalog at(String node) {
     return new View(node);
@@ -89,6 +98,7 @@ public final class MemoryCatalog {
 
     @Override
     public CatalogState current() {
+      Optional.ofNullable(pauses.get(node)).ifPresent(CompletableFuture::join);
       return state();
     }
 

@@ -1,5 +1,6 @@
 package org.seqshard.index.bins;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -12,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,10 +37,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.delta.Template;
+import org.seqshard.index.delta.TemplateIndex;
+import org.seqshard.index.delta.TemplatePages;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.spill.Spill;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.PackedPiece;
 
@@ -294,6 +300,75 @@ class GenomeStagerTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void deltaIsStagedAsItsTextIsAndNeedsOnlyItsPagesOfTheTemplate(int seed) throws IOException {
+    random.setSeed(seed);
+    // The longer ones fill several pieces.
+    String text = text("ACGT", seed % 10 == 1 ? 1_200_000 : 40_000 + seed) + "AC".repeat(300);
+    String template = fasta(List.of(text), 60);
+    String fasta = seed % 8 == 0 ? template : fasta(relativeOf(text), 70);
+    Coded coded = coded(template, fasta);
+
+    var expected = stage(fasta, RADIUS);
+    var actual = stage(coded);
+
+    assertTrue(coded.pieces().length < text.length() / 40 + 4000, coded.pieces().length + " bytes");
+    assertEquals(expected.digest(), actual.digest());
+    assertEquals(expected.cut(), actual.cut());
+    for (int low = 0, step = Candidate.KEYS / 16; low < Candidate.KEYS; low += step) {
+      MemorySegment slice = open(actual).slice(low, low + step);
+      var pages = new TemplatePages(coded.words().byteSize());
+      BinRecords.addPages(slice, pages);
+      long[] ends = pages.stretches();
+      List<MemorySegment> fetched =
+          IntStream.range(0, ends.length / 2)
+              .mapToObj(i -> coded.words().asSlice(ends[2 * i], ends[2 * i + 1] - ends[2 * i]))
+              .toList();
+      var records = new BinRecords(slice, pages.template(fetched));
+      for (BinText whole : read(open(expected).slice(low, low + step))) {
+        assertArrayEquals(BinRecords.encode(whole), BinRecords.encode(records.next()));
+      }
+      assertFalse(records.hasNext());
+    }
+  }
+
+  @Test
+  void unrelatedGenomeIsNotCoded() throws IOException {
+    String template = fasta(List.of(text("ACGT", 50_000)), 60);
+    var index = new TemplateIndex(Template.of(coded(template, template).words()));
+    var stranger = new ByteArrayInputStream(fasta(List.of(text("ACGT", 500)), 60).getBytes(UTF_8));
+
+    try (var pieces = new Spill(store.folder())) {
+      assertFalse(DeltaFasta.code(stranger, "b.fa", index, pieces));
+    }
+  }
+
+  @Test
+  void damagedDeltaOrTemplateIsRefusedOrGivesTheSameBases() throws IOException {
+    String text = text("ACGT", 1000);
+    Coded good = coded(">a\n" + text, ">a\n" + text.substring(0, 300) + "GG" + text.substring(305));
+    MemorySegment expected = open(stage(good)).slice(0, Candidate.KEYS);
+    PackedPiece piece = PackedPiece.parseDelimitedFrom(new ByteArrayInputStream(good.pieces()));
+    for (int bit = 0; bit < piece.getDelta().size() * Byte.SIZE; bit++) {
+      byte[] delta = piece.getDelta().toByteArray();
+      delta[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      byte[] damaged =
+          PackedFasta.delimited(piece.toBuilder().setDelta(ByteString.copyFrom(delta)).build());
+      try {
+        assertEquals(
+            -1,
+            expected.mismatch(
+                open(stage(new Coded(good.words(), damaged))).slice(0, Candidate.KEYS)));
+      } catch (SeqshardException e) {
+        assertEquals(ErrorCode.BAD_INPUT, e.code());
+      }
+    }
+    good.words().set(JAVA_BYTE, 50, (byte) ~good.words().get(JAVA_BYTE, 50));
+    assertEquals(
+        ErrorCode.BAD_INPUT, assertThrows(SeqshardException.class, () -> stage(good)).code());
+  }
+
   /** Millions of such entries fit in a piece's bytes, but not in a node's heap. */
   @Test
   void pieceWithOverlongListsIsRefusedBeforeItIsParsed() throws IOException {
@@ -320,23 +395,63 @@ class GenomeStagerTest {
   }
 
   private GenomeStager.Staged stagePacked(byte[] packed) throws IOException {
-    return GenomeStager.stage(
-        GenomeStager.Form.PACKED,
-        new ByteArrayInputStream(packed),
-        "test.fa",
-        RADIUS,
-        guide,
-        store);
+    return stage(GenomeStager.Form.PACKED, packed, Template.NONE, RADIUS);
   }
 
   private GenomeStager.Staged stage(String fasta, int radius) throws IOException {
-    return GenomeStager.stage(
-        GenomeStager.Form.TEXT,
-        new ByteArrayInputStream(fasta.getBytes(UTF_8)),
-        "test.fa",
-        radius,
-        guide,
-        store);
+    return stage(GenomeStager.Form.TEXT, fasta.getBytes(UTF_8), Template.NONE, radius);
+  }
+
+  private GenomeStager.Staged stage(
+      GenomeStager.Form form, byte[] bytes, Template template, int radius) throws IOException {
+    var source =
+        new GenomeStager.Source(form, new ByteArrayInputStream(bytes), "test.fa", template);
+    return GenomeStager.stage(source, radius, guide, store);
+  }
+
+  /** A template's words, and a genome's pieces that copy from it. */
+  private record Coded(MemorySegment words, byte[] pieces) {}
+
+  private Coded coded(String template, String fasta) throws IOException {
+    try (var words = new Spill(store.folder());
+        var own = new Spill(store.folder());
+        var pieces = new Spill(store.folder())) {
+      MemorySegment text =
+          DeltaFasta.found(new ByteArrayInputStream(template.getBytes(UTF_8)), "a.fa", words, own);
+      var index = new TemplateIndex(Template.of(text));
+      assertTrue(
+          DeltaFasta.code(new ByteArrayInputStream(fasta.getBytes(UTF_8)), "b.fa", index, pieces));
+      Spill chosen = fasta.equals(template) ? own : pieces;
+      return new Coded(
+          MemorySegment.ofArray(text.toArray(JAVA_BYTE)), chosen.read().toArray(JAVA_BYTE));
+    }
+  }
+
+  private GenomeStager.Staged stage(Coded coded) throws IOException {
+    return stage(GenomeStager.Form.PACKED, coded.pieces(), Template.of(coded.words()), RADIUS);
+  }
+
+  /**
+   * With substitutions and indels, in pieces that are moved and turned, and some text of its own.
+   */
+  private List<String> relativeOf(String text) {
+    var changed = new StringBuilder(text);
+    for (int i = 0; i < text.length() / 300; i++) {
+      int at = random.nextInt(changed.length() - 100);
+      boolean indel = random.nextInt(6) == 0;
+      changed.replace(
+          at, at + (indel ? random.nextInt(40) : 1), text("ACGT", indel ? random.nextInt(9) : 1));
+    }
+    List<String> contigs = new ArrayList<>(List.of(messyText(), ""));
+    for (int at = 0, end; at < changed.length(); at = end) {
+      end = Math.min(changed.length(), at + random.nextInt(text.length() / 4));
+      contigs.add(
+          random.nextBoolean()
+              ? changed.substring(at, end)
+              : reverseComplement(changed.substring(at, end)));
+    }
+    Collections.shuffle(contigs, random);
+    return contigs;
   }
 
   private StagedGenome open(GenomeStager.Staged staged) {

@@ -12,22 +12,29 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.wire.PackedPiece;
@@ -40,6 +47,9 @@ class LoaderTest {
   private final Queue<Fault> uploadFaults = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> commitFaults = new ConcurrentLinkedQueue<>();
   private final List<Upload> uploads = new CopyOnWriteArrayList<>();
+  private final Queue<Fault> templateFaults = new ConcurrentLinkedQueue<>();
+  private final List<String> templates = new CopyOnWriteArrayList<>();
+  private final AtomicLong sentBytes = new AtomicLong();
   private final List<String> discarded = new CopyOnWriteArrayList<>();
 
   private record Upload(int port, String text) {}
@@ -73,12 +83,17 @@ class LoaderTest {
     byte[] body = exchange.getRequestBody().readAllBytes();
     switch (exchange.getRequestURI().getPath()) {
       case "/v1/uploads/packed-genome" -> {
+        sentBytes.addAndGet(body.length);
         String name =
             PackedPiece.parseDelimitedFrom(new ByteArrayInputStream(body))
                 .getContigs(0)
                 .getHeader();
         uploads.add(new Upload(exchange.getLocalAddress().getPort(), name));
         replyUnless(uploadFaults.poll(), exchange, new GenomeReceipt(name, 1, 1));
+      }
+      case "/v1/uploads/template" -> {
+        templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
+        replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
       case "/v1/versions" ->
           reply(exchange, 200, Map.of("versions", List.of(Map.of("version", 6))));
@@ -243,6 +258,80 @@ class LoaderTest {
     assertEquals(
         List.of(ErrorCode.TOO_LARGE, ErrorCode.TOO_LARGE), List.of(dry.code(), real.code()));
     assertEquals(List.of(), uploads);
+  }
+
+  private static List<SampleInput> genomes(int from, int to, boolean related) {
+    return IntStream.range(from, to)
+        .mapToObj(
+            i -> {
+              var text = new StringBuilder(">g" + i + "\n");
+              new Random(related ? 0 : i)
+                  .ints(GenomeCoder.SMALLEST_FILE_BYTES, 0, 4)
+                  .forEach(base -> text.append("ACGT".charAt(base)));
+              return sample(InputFile.ofText("g" + i, text.toString()));
+            })
+        .toList();
+  }
+
+  @Test
+  void relativesTravelAsDeltasAndTheirTemplateOnceToANode() {
+    load(Duration.ofMinutes(5), genomes(0, 12, true));
+
+    assertEquals(12, uploads.size());
+    assertEquals(nodesUsed(), templates.size());
+    assertTrue(sentBytes.get() < 1000, sentBytes::toString);
+  }
+
+  @Test
+  void unrelatedGenomesTravelWholeAndMakeFewTemplates() {
+    load(Duration.ofMinutes(5), genomes(0, 12, false));
+
+    assertEquals(12, uploads.size());
+    assertTrue(templates.size() <= 3, templates::toString);
+  }
+
+  @Test
+  void lostTemplateIsSentAgainUnlessAPurgeTookIt() {
+    try (var client = new Client(urls().subList(0, 1), "token", null, Duration.ofMinutes(5));
+        var loader = new Loader(client, 4, Progress.SILENT, SentSamples.UNNOTED)) {
+      loader.batch(genomes(0, 1, true)).commit(false);
+      uploadFaults.add(refusal(ErrorCode.UPLOAD_LOST));
+      loader.batch(genomes(1, 2, true)).commit(false);
+      assertEquals(List.of("null", "purged=3"), templates);
+
+      uploadFaults.add(refusal(ErrorCode.UPLOAD_LOST));
+      templateFaults.add(refusal(ErrorCode.CONFLICT));
+      loader.batch(genomes(2, 3, true)).commit(false);
+      assertEquals(List.of("null", "purged=3", "purged=3", "null"), templates);
+    }
+  }
+
+  @Test
+  void stoppedSenderSendsOnlyWhatIsNewOrChangedOrLost(@TempDir Path folder) throws IOException {
+    List<SampleInput> samples = new ArrayList<>();
+    for (String name : List.of("a", "b", "c", "d")) {
+      samples.add(
+          sample(
+              InputFile.of(name, Files.writeString(folder.resolve(name), ">" + name + "\nACGT"))));
+    }
+    Path notes = folder.resolve("sent");
+    try (var client = new Client(urls().subList(0, 1), "token", null, Duration.ofMinutes(5))) {
+      try (var stopped =
+          new Loader(client, 4, Progress.SILENT, SentSamples.in(notes, Progress.SILENT))) {
+        stopped.batch(samples.subList(0, 3)).upload();
+      }
+      uploads.clear();
+      samples.set(
+          1, sample(InputFile.of("b", Files.writeString(folder.resolve("b"), ">b\nACGTT"))));
+      commitFaults.add(refusal(ErrorCode.UPLOAD_LOST, "c"));
+
+      try (var again =
+          new Loader(client, 4, Progress.SILENT, SentSamples.in(notes, Progress.SILENT))) {
+        assertEquals(7, again.batch(samples).commit(false).version());
+      }
+    }
+
+    assertEquals(List.of("b", "c", "d"), uploads.stream().map(Upload::text).sorted().toList());
   }
 
   @Test

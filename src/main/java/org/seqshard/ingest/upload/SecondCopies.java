@@ -1,0 +1,199 @@
+package org.seqshard.ingest.upload;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.FileFormat;
+import org.seqshard.index.store.PendingFile;
+import org.seqshard.ingest.transfer.NodeCalls;
+import org.seqshard.ingest.transfer.Parts;
+import org.seqshard.ingest.transfer.Uploads;
+import org.seqshard.ingest.transfer.Workspace;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.FileRef;
+import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.PartsRequest;
+import org.seqshard.wire.Upload;
+import org.seqshard.wire.UploadList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives each upload a second holder. The copy is made in the background, so that no sender waits
+ * for it; an upload that is lost before then is sent again. Thread-safe.
+ */
+public final class SecondCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(SecondCopies.class);
+
+  /** What one call copies, unless one upload is larger. */
+  private static final long BYTES_A_CALL = 64 << 20;
+
+  private static final int UPLOADS_A_CALL = 1000;
+  private static final int STEP_BYTES = 1 << 18;
+
+  private final Catalog catalog;
+  private final NodeCalls calls;
+  private final Uploads uploads;
+  private final Parts parts;
+  private final Path scratch;
+  private final Queue<Upload> waiting = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger arrivingTemplates = new AtomicInteger();
+
+  public SecondCopies(
+      Catalog catalog, NodeCalls calls, Uploads uploads, Parts parts, Path scratch) {
+    this.catalog = catalog;
+    this.calls = calls;
+    this.uploads = uploads;
+    this.parts = parts;
+    this.scratch = scratch;
+  }
+
+  /** Another live node: a preferred one, or else the next by name. Empty text if there is none. */
+  String choose(Predicate<NodeRecord> preferred) {
+    String self = catalog.self().getNode();
+    return catalog.current().nodes().values().stream()
+        .filter(
+            node ->
+                !node.getName().equals(self) && !node.getDraining() && catalog.isUp(node.getName()))
+        .min(
+            Comparator.<NodeRecord, Boolean>comparing(node -> !preferred.test(node))
+                .thenComparing(node -> node.getName().compareTo(self) < 0)
+                .thenComparing(NodeRecord::getName))
+        .map(NodeRecord::getName)
+        .orElse("");
+  }
+
+  void add(Upload upload) {
+    if (!upload.getSecondNode().isEmpty()) {
+      waiting.add(upload);
+    }
+  }
+
+  /** Has the waiting uploads copied. Those that fail wait for the next call. */
+  public synchronized void send() {
+    List<Upload> failed = new ArrayList<>();
+    for (List<Upload> some = takeSome(); !some.isEmpty(); some = takeSome()) {
+      some.stream()
+          .collect(groupingBy(Upload::getSecondNode))
+          .forEach((node, own) -> failed.addAll(send(node, own)));
+    }
+    waiting.addAll(failed);
+  }
+
+  private List<Upload> takeSome() {
+    List<Upload> some = new ArrayList<>();
+    long bytes = 0;
+    while (bytes < BYTES_A_CALL && some.size() < UPLOADS_A_CALL && !waiting.isEmpty()) {
+      Upload next = waiting.remove();
+      if (uploads.has(next)) {
+        some.add(next);
+        bytes += next.getFile().getBytes();
+      }
+    }
+    return some;
+  }
+
+  /** Returns those that were not copied. */
+  private List<Upload> send(String node, List<Upload> some) {
+    if (!catalog.isUp(node)) {
+      return some;
+    }
+    try {
+      var _ = calls.call(node, stub -> stub.copyUploads(listOf(some)));
+      // A commit or a purge may have discarded them on both nodes before the copy was there.
+      List<Upload> gone = some.stream().filter(upload -> !uploads.has(upload)).toList();
+      if (!gone.isEmpty()) {
+        var _ = calls.call(node, stub -> stub.discardUploads(listOf(gone)));
+      }
+      return List.of();
+    } catch (SeqshardException e) {
+      LOG.debug("{} has not copied some uploads yet", node, e);
+      return some;
+    }
+  }
+
+  private static UploadList listOf(List<Upload> uploads) {
+    return UploadList.newBuilder().addAllUploads(uploads).build();
+  }
+
+  /** While a sender gives this node a template, it pulls none, since that may be the same. */
+  <T> T whileTemplateArrives(Supplier<T> work) {
+    arrivingTemplates.incrementAndGet();
+    try {
+      return work.get();
+    } finally {
+      arrivingTemplates.decrementAndGet();
+    }
+  }
+
+  /** Copies one node's uploads to this one. */
+  public void receive(UploadList list) {
+    long purged = catalog.current().head().getPurgedVersion();
+    List<String> from = List.of(list.getUploads(0).getNode());
+    try {
+      list.getUploadsList().stream()
+          .filter(Upload::hasTemplate)
+          .forEach(upload -> receiveTemplate(from, upload.getTemplate().getName()));
+      var request = PartsRequest.newBuilder().setWholeUploads(list).build();
+      try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
+        for (int i = 0; i < list.getUploadsCount(); i++) {
+          Upload upload = list.getUploads(i);
+          uploads.add(upload, keep(pulled.only().get(i), upload.getFile().getName()));
+        }
+      }
+    } finally {
+      if (catalog.current().head().getPurgedVersion() != purged) {
+        uploads.discardAll();
+      }
+    }
+  }
+
+  private void receiveTemplate(List<String> from, String name) {
+    if (uploads.templates().hold(name)) {
+      return;
+    }
+    if (arrivingTemplates.get() > 0) {
+      throw new SeqshardException(ErrorCode.OVERLOADED, "A template is still arriving.");
+    }
+    var request = PartsRequest.newBuilder().setWholeTemplate(name).build();
+    try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
+      MemorySegment whole = pulled.only().getFirst();
+      var file =
+          FileRef.newBuilder().setName(name).setKind(FileKind.TEMPLATE).setBytes(whole.byteSize());
+      uploads.templates().add(file.setFormat(FileFormat.VERSION).build(), keep(whole, name));
+    }
+  }
+
+  private Workspace keep(MemorySegment whole, String name) {
+    var workspace = Workspace.within(scratch);
+    try (PendingFile file = workspace.store().receive()) {
+      for (long at = 0; at < whole.byteSize(); at += STEP_BYTES) {
+        file.write(
+            ByteBuffer.wrap(
+                whole
+                    .asSlice(at, Math.min(STEP_BYTES, whole.byteSize() - at))
+                    .toArray(FileFormat.BYTE)));
+      }
+      if (!file.publish().equals(name)) {
+        throw new SeqshardException(ErrorCode.UNAVAILABLE, "An upload was damaged on its way.");
+      }
+      return workspace;
+    } catch (RuntimeException e) {
+      workspace.close();
+      throw e;
+    }
+  }
+}

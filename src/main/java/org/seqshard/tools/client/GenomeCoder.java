@@ -1,0 +1,141 @@
+package org.seqshard.tools.client;
+
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.formats.text.InputFile;
+import org.seqshard.index.bins.DeltaFasta;
+import org.seqshard.index.spill.Spill;
+
+/**
+ * Codes a sender's genomes against the first of them. The template lies in a temporary file that
+ * has no name, and so ends with the process. Thread-safe.
+ */
+final class GenomeCoder implements AutoCloseable {
+  /** With fewer or smaller genomes, a template's own transfer outweighs what it saves. */
+  private static final int FEWEST_GENOMES = 3;
+
+  static final int SMALLEST_FILE_BYTES = 1 << 18;
+
+  private static final int FIRST_PATIENCE = 4;
+
+  private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+  private final int genomes;
+  private final Progress progress;
+  private final Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+  private final ReentrantLock founding = new ReentrantLock();
+  private final Queue<Spill> templateFiles = new ConcurrentLinkedQueue<>();
+
+  private volatile @Nullable SenderTemplate template;
+  private int unrelatedInARow;
+
+  /** Doubles each time, so that a batch of unrelated genomes makes few templates. */
+  private int patience = FIRST_PATIENCE;
+
+  /** A genome's packed pieces, which hold its delta. */
+  record Coded(SenderTemplate template, Spill pieces) implements AutoCloseable {
+    @Override
+    public void close() {
+      pieces.close();
+    }
+  }
+
+  GenomeCoder(int genomes, Progress progress) {
+    this.genomes = genomes;
+    this.progress = progress;
+  }
+
+  /** Null if the genome is best sent whole. */
+  @Nullable Coded code(InputFile fasta) {
+    if (genomes < FEWEST_GENOMES || fasta.bytes() < SMALLEST_FILE_BYTES) {
+      return null;
+    }
+    var pieces = new Spill(folder);
+    Optional<SenderTemplate> used = Optional.empty();
+    try {
+      used = code(fasta, pieces);
+      return used.map(found -> new Coded(found, pieces)).orElse(null);
+    } catch (InterruptedException e) {
+      throw Client.interrupted(e);
+    } catch (UncheckedIOException e) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "Cannot write a temporary file in %s: %s.".formatted(folder, e.getCause()),
+          e);
+    } finally {
+      if (used.isEmpty()) {
+        pieces.close();
+      }
+    }
+  }
+
+  private Optional<SenderTemplate> code(InputFile fasta, Spill pieces) throws InterruptedException {
+    SenderTemplate current;
+    founding.lockInterruptibly();
+    try {
+      current = template;
+      if (current == null || current.isPurged()) {
+        return Optional.of(found(fasta, pieces));
+      }
+    } finally {
+      founding.unlock();
+    }
+    boolean related = codeAgainst(current, fasta, pieces);
+    noteOutcome(current, related);
+    return Optional.of(current).filter(_ -> related);
+  }
+
+  private SenderTemplate found(InputFile fasta, Spill pieces) {
+    var words = new Spill(folder);
+    templateFiles.add(words);
+    var made =
+        new SenderTemplate(
+            WatchedFile.read(
+                fasta, progress, in -> DeltaFasta.found(in, fasta.name(), words, pieces)));
+    template = made;
+    return made;
+  }
+
+  private boolean codeAgainst(SenderTemplate current, InputFile fasta, Spill pieces)
+      throws InterruptedException {
+    cores.acquire();
+    try {
+      return WatchedFile.read(
+          fasta,
+          progress,
+          in -> {
+            boolean related = DeltaFasta.code(in, fasta.name(), current.index(), pieces);
+            if (!related) {
+              in.takeBack();
+            }
+            return related;
+          });
+    } finally {
+      cores.release();
+    }
+  }
+
+  /** The first genome may be the odd one out, or a sheet may go on to another species. */
+  private synchronized void noteOutcome(SenderTemplate used, boolean related) {
+    if (used.equals(template)) {
+      unrelatedInARow = related ? 0 : unrelatedInARow + 1;
+      if (unrelatedInARow == patience) {
+        template = null;
+        unrelatedInARow = 0;
+        patience *= 2;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    templateFiles.forEach(Spill::close);
+  }
+}
