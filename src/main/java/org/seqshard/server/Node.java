@@ -107,7 +107,11 @@ public final class Node implements Closeable {
     var gateway = new Gateway(catalog, peers, shard);
     var engines = new Engines(gateway, emptied(folder.resolve("spill")));
     warmUp = new WarmUp(catalog, engines, sql);
-    var admission = new Admission();
+    var admission =
+        new Admission(
+            Runtime.getRuntime().availableProcessors(),
+            () -> catalog.current().nodes().size(),
+            System::nanoTime);
     var activities =
         new Activities(
             catalog,

@@ -32,11 +32,16 @@ import org.slf4j.LoggerFactory;
 record WarmUp(Catalog catalog, Engines engines, Sql sql) {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LONGEST = Duration.ofSeconds(2);
+  private static final Duration LONGEST_TO_CONNECT = Duration.ofSeconds(5);
   private static final int CENSUSES = 400;
   private static final int USUAL_LENGTH = 24;
   private static final int USUAL_MISMATCHES = 2;
 
   void run() {
+    if (!catalog.current().dataset().samples().isEmpty()) {
+      // Or the first census of a repeat would wait for a handshake with every node of a copy.
+      engines.gateway().meetReplicas(catalog.current(), LONGEST_TO_CONNECT);
+    }
     var cancellation = new Cancellation();
     CompletableFuture.delayedExecutor(LONGEST.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));

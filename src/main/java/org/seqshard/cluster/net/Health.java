@@ -28,6 +28,10 @@ public final class Health implements Rumours {
     return peers.computeIfAbsent(node, _ -> new Peer(node, network, usual, suspects::add));
   }
 
+  int size() {
+    return peers.size();
+  }
+
   public UsualDelay usual() {
     return usual;
   }

@@ -43,6 +43,8 @@ public final class Peer {
   private volatile boolean failed;
   private volatile boolean doubted;
   private volatile boolean cold;
+  private volatile boolean unmet;
+  private volatile long meetFromNanos;
   private volatile long warmFromNanos;
   private volatile long lastDelayNanos;
   private volatile long delayedNanos;
@@ -57,6 +59,7 @@ public final class Peer {
     long now = clock.nanos();
     heardNanos = now - Timing.SILENT;
     nextPingNanos = clock.listened(now);
+    meetFromNanos = now;
     warmFromNanos = now;
     delayedNanos = now;
   }
@@ -137,6 +140,20 @@ public final class Peer {
   /** It is a new process, whose code is not yet compiled and whose files are not yet cached. */
   public void started() {
     cold = true;
+    unmet = true;
+  }
+
+  /**
+   * Whether to connect ahead of need. All nodes want a new one at the same moment, so each waits a
+   * random time from when it first asks.
+   */
+  public boolean mayBeMet(long now) {
+    if (unmet) {
+      unmet = false;
+      meetFromNanos =
+          now + network.random().nextLong(Timing.HANDSHAKE_GAP * network.health().size());
+    }
+    return now - meetFromNanos >= 0;
   }
 
   /** Its stream has brought a first answer, so it could now be given work. */

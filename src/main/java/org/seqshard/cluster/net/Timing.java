@@ -46,6 +46,9 @@ public final class Timing {
   /** Cold nodes that all connect at once need seconds, and starting again only adds to that. */
   public static final long HANDSHAKE = 10 * SECOND;
 
+  /** Between handshakes that nothing waits for, which then take about a tenth of a core. */
+  public static final long HANDSHAKE_GAP = 100 * MILLI;
+
   /** After this a handshake stops counting towards the limit, or dead nodes would fill it. */
   public static final long HANDSHAKE_PLACE = SECOND;
 

@@ -32,6 +32,7 @@ public final class Gateway {
 
   private final Catalog catalog;
   private final NodeLink.Shared shared;
+  private final ConnectAhead connectAhead;
   private final String self;
   private final ShardService ownShard;
   private final int maxFanOut;
@@ -48,6 +49,7 @@ public final class Gateway {
     this.ownShard = ownShard;
     this.catalog = catalog;
     this.shared = new NodeLink.Shared(network);
+    this.connectAhead = new ConnectAhead(network.clock());
     this.maxFanOut = maxFanOut;
   }
 
@@ -95,6 +97,15 @@ public final class Gateway {
         left);
   }
 
+  /** Has a replica of each range open it, as far as that succeeds in the time. */
+  public void meetReplicas(CatalogState state, Duration limit) {
+    try {
+      Scatter.rollCall(layout(state).routes().toList(), direct(new Cancellation()), limit);
+    } catch (SeqshardException _) {
+      // The queries that need those ranges will name them.
+    }
+  }
+
   private Scatter.Context context(
       Layout layout,
       Dataset dataset,
@@ -129,6 +140,7 @@ public final class Gateway {
     if (layout == null || !layout.shows(state)) {
       layout = new Layout(state, this::links, layout);
       lastLayout = layout;
+      connectAhead.to(layout.routes().toList());
     }
     return layout;
   }

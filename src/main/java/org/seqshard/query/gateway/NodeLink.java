@@ -92,7 +92,10 @@ final class NodeLink implements Peer.Line {
 
   /** Connects ahead of need, if few handshakes are under way. */
   void connectSoon(long now) {
-    if (!hasPipe() && upInCatalog() && handshakes.hasRoom(false, listened(now))) {
+    if (!hasPipe()
+        && upInCatalog()
+        && peer.mayBeMet(now)
+        && handshakes.hasRoom(false, listened(now))) {
       peer.use(this);
       peer.ping(now);
     }

@@ -1,59 +1,123 @@
 package org.seqshard.server.admission;
 
-import java.time.Duration;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.seqshard.common.Cancellation;
-import org.seqshard.common.SeqshardException;
 
 /**
  * The queries that a node is answering. What a query costs shows only as it runs, so each starts in
- * a wide lane and moves to a narrow one once it proves heavy. Thread-safe.
+ * the light lane and moves on as it proves costly or heavy. Each kind meets other queues on the
+ * shards, and so is held back or refused by itself. Thread-safe.
  */
 public final class Admission {
   private static final Lane.Size LIGHT =
-      new Lane.Size("light", 128, 96, 1024, Duration.ofMillis(250), Duration.ofSeconds(10));
+      new Lane.Size("light", 128, 96, 1024, ofMillis(250), ofSeconds(10));
+  private static final Lane.Size COSTLY =
+      new Lane.Size("costly", 64, 48, 1024, ofMillis(250), ofSeconds(10));
   private static final Lane.Size HEAVY =
-      new Lane.Size("heavy", 6, 4, 48, Duration.ofSeconds(30), Duration.ofSeconds(60));
+      new Lane.Size("heavy", 6, 4, 48, ofSeconds(30), ofSeconds(60));
 
-  /** Above a census with 10 million hits, which is ordinary traffic. */
-  private static final double HEAVY_NANOS = 250e6;
+  /** About where a query's calls begin to take turns on the shards. */
+  private static final double COSTLY_NANOS = 10e6;
 
-  /** About a millisecond of a loop over rows. */
-  private static final int STRETCH_CHECKS = 1 << 14;
+  /** Above the census of a repeat, which is ordinary traffic, and grows with the data. */
+  private static final double LEAST_HEAVY_NANOS = 250e6;
 
-  /** Some 250,000 rows through the SQL operators, which unlike a scan all run on this node. */
-  private static final int LIGHT_STRETCHES = 16;
+  private static final double HEAVY_NANOS_A_NODE = 10e6;
 
-  private final Lane light;
-  private final Lane heavy;
+  private static final int COSTLY_IN_CLUSTER = 48;
+
+  /** A node gets several times faster over its first queries. */
+  public static final int COLD_QUERIES = 2_000;
+
+  private final List<Lane> lanes;
+  private final IntSupplier nodes;
+  private final LongSupplier clock;
   private final AtomicLong lastId = new AtomicLong();
   private final Map<Long, Ticket> tickets = new ConcurrentHashMap<>();
 
-  public Admission() {
-    this(LIGHT, HEAVY);
+  /** The lanes, in the order in which a query moves through them. */
+  enum Weight {
+    LIGHT,
+    COSTLY,
+    HEAVY
   }
 
-  Admission(Lane.Size light, Lane.Size heavy) {
-    this.light = new Lane(light);
-    this.heavy = new Lane(heavy);
+  /** For a node of so many cores, in a cluster of so many nodes. */
+  public Admission(int cores, IntSupplier nodes, LongSupplier nanoClock) {
+    this(nodes, nanoClock, warm -> lanes(cores, nodes, warm, nanoClock));
+  }
+
+  Admission(
+      IntSupplier nodes, LongSupplier nanoClock, Function<BooleanSupplier, List<Lane>> lanes) {
+    this.nodes = nodes;
+    this.clock = nanoClock;
+    this.lanes = lanes.apply(() -> lastId.get() > COLD_QUERIES);
+  }
+
+  private static List<Lane> lanes(
+      int cores, IntSupplier nodes, BooleanSupplier warm, LongSupplier clock) {
+    // A costly query keeps much of the cluster busy, so a few of them do so for all gateways.
+    IntSupplier costlyTaken = () -> Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt());
+    return List.of(
+        new Lane(
+            LIGHT, new Lane.Control(4 * cores, ofMillis(40), ofMillis(30), () -> 16, warm), clock),
+        new Lane(
+            COSTLY, new Lane.Control(1, ofMillis(200), ofMillis(200), costlyTaken, warm), clock),
+        new Lane(HEAVY, Lane.Control.NONE, clock));
   }
 
   /** Waits for a light place. Throws OVERLOADED if there is none to be had. */
   public Ticket admit(String user, Cancellation cancellation) {
-    light.enter(user, cancellation);
-    var ticket = new Ticket(lastId.incrementAndGet(), user, cancellation);
-    tickets.put(ticket.id, ticket);
-    cancellation.afterEachStretch(STRETCH_CHECKS, ticket::takeTurns);
+    Ticket ticket = ask(user, cancellation);
+    try {
+      ticket.await();
+    } catch (RuntimeException e) {
+      ticket.close();
+      throw e;
+    }
+    tickets.put(ticket.id(), ticket);
     return ticket;
   }
 
+  /** Like {@link #admit}, but leaves the waiting for {@link Ticket#place} to the caller. */
+  public Ticket ask(String user, Cancellation cancellation) {
+    return new Ticket(lastId.incrementAndGet(), user, cancellation, this);
+  }
+
+  Weight weightOf(double cpuNanos) {
+    if (cpuNanos <= COSTLY_NANOS) {
+      return Weight.LIGHT;
+    }
+    double heavy = Math.max(LEAST_HEAVY_NANOS, HEAVY_NANOS_A_NODE * nodes.getAsInt());
+    return cpuNanos > heavy ? Weight.HEAVY : Weight.COSTLY;
+  }
+
+  Lane lane(Weight weight) {
+    return lanes.get(weight.ordinal());
+  }
+
+  long nanos() {
+    return clock.getAsLong();
+  }
+
+  void forget(long id) {
+    tickets.remove(id);
+  }
+
   public List<Lane> lanes() {
-    return List.of(light, heavy);
+    return lanes;
   }
 
   /** The oldest first. */
@@ -63,101 +127,5 @@ public final class Admission {
 
   public Optional<Ticket> ticket(long id) {
     return Optional.ofNullable(tickets.get(id));
-  }
-
-  /** Where a query is. */
-  public enum State {
-    LIGHT,
-    WAITING,
-    HEAVY
-  }
-
-  /** One query's place. */
-  public final class Ticket implements AutoCloseable {
-    private final long id;
-    private final String user;
-    private final Cancellation cancellation;
-    private final long startNanos = System.nanoTime();
-    private volatile State state = State.LIGHT;
-    private volatile String sql = "";
-    private double chargedNanos;
-    private int stretches;
-
-    private Ticket(long id, String user, Cancellation cancellation) {
-      this.id = id;
-      this.user = user;
-      this.cancellation = cancellation;
-    }
-
-    /** Counts work that the query is about to cause anywhere in the cluster. */
-    public synchronized void charge(double cpuNanos) {
-      chargedNanos += cpuNanos;
-      if (chargedNanos > HEAVY_NANOS) {
-        becomeHeavy();
-      }
-    }
-
-    /** Virtual threads are not preempted, so a query that loops on this node must give way. */
-    @SuppressWarnings("ThreadPriorityCheck")
-    private void takeTurns() {
-      if (++stretches > LIGHT_STRETCHES) {
-        becomeHeavy();
-      }
-      Thread.yield();
-    }
-
-    /** Gives up the light place and waits for a heavy one, unless the query has one. */
-    public synchronized void becomeHeavy() {
-      if (state == State.LIGHT) {
-        state = State.WAITING;
-        light.leave(user);
-        try {
-          heavy.enter(user, cancellation);
-          state = State.HEAVY;
-        } catch (SeqshardException refusal) {
-          // A writer flushes as it closes, and must not get a second chance to send its rows.
-          cancellation.cancel(refusal.code(), refusal.getMessage());
-        }
-      }
-      cancellation.check();
-    }
-
-    public void setSql(String sql) {
-      this.sql = sql;
-    }
-
-    public long id() {
-      return id;
-    }
-
-    public String user() {
-      return user;
-    }
-
-    public String sql() {
-      return sql;
-    }
-
-    public State state() {
-      return state;
-    }
-
-    public Duration age() {
-      return Duration.ofNanos(System.nanoTime() - startNanos);
-    }
-
-    public Cancellation cancellation() {
-      return cancellation;
-    }
-
-    @Override
-    public synchronized void close() {
-      tickets.remove(id);
-      switch (state) {
-        case LIGHT -> light.leave(user);
-        case HEAVY -> heavy.leave(user);
-        case WAITING -> {}
-      }
-    }
   }
 }

@@ -8,34 +8,49 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import org.seqshard.common.Cancellation;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
+import org.seqshard.cluster.net.Timing;
 
 /**
- * A fixed number of places for running queries, and a bounded queue for them. Thread-safe.
+ * Places for running queries, and a bounded queue for them. Never blocks. Thread-safe.
  *
  * <p>No user can hold every place. A free place goes to the waiting user who holds the fewest, and
- * a full queue sheds the newest request of the user who has the most in it. A user whose oldest
- * request has waited long is sending more than the node can do, and is refused at once: more
- * waiting would add to every answer's delay and nothing to their number.
+ * a full queue sheds the newest request of the user who has the most in it.
+ *
+ * <p>A burst may wait, since its queue will clear. A queue that stands, here or at the shards, is
+ * overload: it adds to every answer's delay and nothing to their number. So the lane then refuses
+ * on arrival whatever would wait more than briefly, first for the users who send the most.
  */
 public final class Lane {
+  /** A queue that has not emptied for this long stands, until nothing is refused for as long. */
+  private static final long STANDING_NANOS = 2 * Timing.SECOND;
+
+  /** All users together may fill this many times the queue that one may. */
+  private static final int CROWD = 3;
+
+  private static final int QUERIES_REMEMBERED = 16;
+
   private final Size size;
-  private final LongSupplier nanoClock;
+  private final Control control;
+  private final Window window;
+  private final LongSupplier clock;
   private final Map<String, Share> shares = new HashMap<>();
   private int running;
   private int waiting;
+  private int usersWaiting;
   private long turns;
+  private long meanHeldNanos;
+  private long queueSinceNanos;
+  private long refusedNanos;
 
   /**
-   * The limits of a lane.
+   * The fixed limits of a lane.
    *
    * @param backlog the wait of a user's oldest request beyond which newer ones are refused
    */
-  public record Size(
+  record Size(
       String name,
       int places,
       int placesPerUser,
@@ -43,98 +58,147 @@ public final class Lane {
       Duration backlog,
       Duration longestWait) {}
 
-  private record Waiter(CompletableFuture<Boolean> admitted, long sinceNanos) {}
+  /**
+   * How a lane meets overload.
+   *
+   * @param leastPlaces the narrowest {@link Window}
+   * @param queueing the window's target for a query's time in the shards' queues
+   * @param standingWait the longest expected wait in a queue that stands
+   * @param alwaysTaken so many of one user's requests may run or wait however long they take
+   * @param warm no queue stands while this is false, since it will clear as the code is compiled
+   */
+  record Control(
+      int leastPlaces,
+      Duration queueing,
+      Duration standingWait,
+      IntSupplier alwaysTaken,
+      BooleanSupplier warm) {
+    static final Control NONE =
+        new Control(Integer.MAX_VALUE, Duration.ZERO, Duration.ZERO, () -> 0, () -> false);
+  }
+
+  /** One request. It must be {@link #leave left}, whether or not it gets a place. */
+  final class Place {
+    /** Completes with true once the request may run, or with false if it is refused. */
+    final CompletableFuture<Boolean> given = new CompletableFuture<>();
+
+    private final String user;
+    private long sinceNanos;
+
+    private Place(String user, long now) {
+      this.user = user;
+      this.sinceNanos = now;
+    }
+
+    Size size() {
+      return size;
+    }
+
+    /** With the time for which the query stood in queues at the shards. Only once. */
+    void leave(long queuedNanos) {
+      remove(this, queuedNanos);
+    }
+  }
 
   private static final class Share {
-    final Deque<Waiter> queue = new ArrayDeque<>();
+    final Deque<Place> queue = new ArrayDeque<>();
     int running;
     long lastTurn;
   }
 
-  public Lane(Size size) {
-    this(size, System::nanoTime);
-  }
-
-  Lane(Size size, LongSupplier nanoClock) {
+  Lane(Size size, Control control, LongSupplier nanoClock) {
     this.size = size;
-    this.nanoClock = nanoClock;
+    this.control = control;
+    this.clock = nanoClock;
+    long now = clock.getAsLong();
+    this.window =
+        new Window(
+            Math.min(control.leastPlaces, size.places),
+            size.places,
+            control.queueing.toNanos(),
+            now);
+    this.refusedNanos = now - STANDING_NANOS;
   }
 
-  /** Waits for a place, which the caller must {@link #leave}. Throws OVERLOADED if none comes. */
-  public void enter(String user, Cancellation cancellation) {
-    CompletableFuture<Boolean> admitted = ask(user);
-    boolean queued = !admitted.isDone();
-    if (queued) {
-      cancellation.onCancel(() -> admitted.complete(false));
-      var _ = admitted.completeOnTimeout(false, size.longestWait.toMillis(), TimeUnit.MILLISECONDS);
-    }
-    if (!admitted.join()) {
-      if (queued) {
-        dropAbandoned(user);
-      }
-      cancellation.check();
-      throw new SeqshardException(
-          ErrorCode.OVERLOADED,
-          "This node has no room for another %s query. Try again shortly, or on another node."
-              .formatted(size.name));
-    }
-  }
-
-  /** Completes with true once the user has a place, or with false if the request is shed. */
-  synchronized CompletableFuture<Boolean> ask(String user) {
-    var admitted = new CompletableFuture<Boolean>();
+  synchronized Place ask(String user) {
+    long now = clock.getAsLong();
+    var place = new Place(user, now);
     Share share = shares.computeIfAbsent(user, _ -> new Share());
-    if (waiting == 0 && running < size.places && share.running < size.placesPerUser) {
-      give(share, admitted);
-      return admitted;
+    if (waiting == 0 && running < window.places(now) && share.running < size.placesPerUser) {
+      give(share, place, now);
+    } else if (isBacklogged(share, now) || isOverloaded(share, now)) {
+      place.given.complete(false);
+    } else {
+      queueSinceNanos = waiting == 0 ? now : queueSinceNanos;
+      usersWaiting += share.queue.isEmpty() ? 1 : 0;
+      share.queue.add(place);
+      waiting++;
+      admitWaiting(now);
+      if (waiting > size.queue) {
+        Share longest =
+            Collections.max(shares.values(), Comparator.comparingInt(s -> s.queue.size()));
+        unqueue(longest, longest.queue.getLast()).given.complete(false);
+      }
     }
-    long now = nanoClock.getAsLong();
-    Waiter oldest = share.queue.peek();
-    if (oldest != null && now - oldest.sinceNanos > size.backlog.toNanos()) {
-      admitted.complete(false);
-      return admitted;
-    }
-    share.queue.add(new Waiter(admitted, now));
-    waiting++;
-    admitWaiting();
-    if (waiting > size.queue) {
-      Share longest =
-          Collections.max(shares.values(), Comparator.comparingInt(s -> s.queue.size()));
-      longest.queue.removeLast().admitted.complete(false);
-      waiting--;
-    }
-    return admitted;
+    return place;
   }
 
-  public synchronized void leave(String user) {
-    Share share = shares.get(user);
-    if (share == null || share.running == 0) {
-      throw new IllegalStateException(user + " has no place in the " + size.name + " lane");
-    }
-    share.running--;
-    running--;
-    admitWaiting();
-    forgetIfIdle(user, share);
+  private boolean isBacklogged(Share share, long now) {
+    Place oldest = share.queue.peek();
+    return oldest != null
+        && now - oldest.sinceNanos > size.backlog.toNanos()
+        && running + waiting >= size.placesPerUser;
   }
 
-  private synchronized void dropAbandoned(String user) {
-    Share share = shares.get(user);
-    if (share != null) {
-      int before = share.queue.size();
-      share.queue.removeIf(waiter -> waiter.admitted.isDone());
-      waiting -= before - share.queue.size();
-      forgetIfIdle(user, share);
+  private boolean isOverloaded(Share share, long now) {
+    boolean stands =
+        window.isSwamped(now)
+            || now - refusedNanos < STANDING_NANOS
+            || (waiting > 0 && now - queueSinceNanos > STANDING_NANOS);
+    if (!stands || !control.warm.getAsBoolean()) {
+      return false;
     }
+    long turnNanos = meanHeldNanos / Math.max(1, running);
+    int alwaysTaken = control.alwaysTaken.getAsInt();
+    long limit = control.standingWait.toNanos();
+    boolean byUser =
+        share.running + share.queue.size() >= alwaysTaken
+            && (share.queue.size() + 1) * turnNanos * Math.max(1, usersWaiting) > limit;
+    boolean byAll =
+        (running + waiting) / CROWD >= alwaysTaken && (waiting + 1) * turnNanos > CROWD * limit;
+    refusedNanos = byUser || byAll ? now : refusedNanos;
+    return byUser || byAll;
   }
 
-  private void forgetIfIdle(String user, Share share) {
+  private synchronized void remove(Place place, long queuedNanos) {
+    Share share = shares.get(place.user);
+    if (share == null) {
+      return;
+    }
+    if (place.given.complete(false)) {
+      unqueue(share, place);
+    } else if (place.given.join()) {
+      long now = clock.getAsLong();
+      meanHeldNanos += (now - place.sinceNanos - meanHeldNanos) / QUERIES_REMEMBERED;
+      window.ended(place.sinceNanos, queuedNanos, running, now);
+      share.running--;
+      running--;
+      admitWaiting(now);
+    }
     if (share.running == 0 && share.queue.isEmpty()) {
-      shares.remove(user);
+      shares.remove(place.user);
     }
   }
 
-  private void admitWaiting() {
-    while (waiting > 0 && running < size.places) {
+  private Place unqueue(Share share, Place place) {
+    share.queue.remove(place);
+    waiting--;
+    usersWaiting -= share.queue.isEmpty() ? 1 : 0;
+    return place;
+  }
+
+  private void admitWaiting(long now) {
+    while (waiting > 0 && running < window.places(now)) {
       Share next =
           shares.values().stream()
               .filter(share -> !share.queue.isEmpty() && share.running < size.placesPerUser)
@@ -144,21 +208,25 @@ public final class Lane {
       if (next == null) {
         return;
       }
-      waiting--;
-      give(next, next.queue.removeFirst().admitted);
+      give(next, unqueue(next, next.queue.getFirst()), now);
     }
   }
 
-  private void give(Share share, CompletableFuture<Boolean> admitted) {
-    if (admitted.complete(true)) {
-      share.running++;
-      share.lastTurn = ++turns;
-      running++;
-    }
+  private void give(Share share, Place place, long now) {
+    share.running++;
+    share.lastTurn = ++turns;
+    running++;
+    place.sinceNanos = now;
+    place.given.complete(true);
   }
 
   public String name() {
     return size.name;
+  }
+
+  /** As many as its window allows now. */
+  public synchronized int places() {
+    return window.places(clock.getAsLong());
   }
 
   public synchronized int running() {

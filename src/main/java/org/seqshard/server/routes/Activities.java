@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.stub.StreamObserver;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
@@ -13,6 +12,7 @@ import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.admission.Admission;
+import org.seqshard.server.admission.Ticket;
 import org.seqshard.wire.ActivityGrpc;
 import org.seqshard.wire.ActivityReport;
 import org.seqshard.wire.ActivityRequest;
@@ -77,12 +77,12 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
 
   private ActivityReport reportNow() {
     var report = ActivityReport.newBuilder().addAllTasks(tasks.get());
-    for (Admission.Ticket ticket : admission.tickets()) {
+    for (Ticket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()
           .setId(ticket.id())
           .setUser(ticket.user())
-          .setState(ticket.state().name().toLowerCase(Locale.ROOT))
+          .setState(ticket.state())
           .setMillis(ticket.age().toMillis())
           .setSql(ticket.sql());
     }

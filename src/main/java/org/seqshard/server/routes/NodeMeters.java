@@ -74,6 +74,12 @@ public final class NodeMeters {
 
   private void add(Lane lane) {
     add("queries.running", "Queries that have a place", lane::running, "lane", lane.name());
+    add(
+        "queries.places",
+        "Places, fewer while the shards have queues",
+        lane::places,
+        "lane",
+        lane.name());
     add("queries.waiting", "Queries in the queue", lane::waiting, "lane", lane.name());
   }
 

@@ -28,7 +28,7 @@ import org.seqshard.query.gateway.Search;
 import org.seqshard.query.sql.Query;
 import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
-import org.seqshard.server.admission.Admission.Ticket;
+import org.seqshard.server.admission.Ticket;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -102,7 +102,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     Dataset dataset =
         state.dataset(
             exchange.parameter("version").map(state::versionNamed).orElse(state.version()));
-    return engines.open(state, dataset, search, exchange.cancellation(), ticket::charge);
+    return engines.open(state, dataset, search, exchange.cancellation(), ticket);
   }
 
   private static Search search(String way) {

@@ -4,87 +4,133 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.seqshard.cluster.net.Timing.MILLI;
+import static org.seqshard.cluster.net.Timing.SECOND;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.server.admission.Admission.State;
 
 class LaneTest {
-  private static Lane.Size size(int places, int perUser, int queue) {
-    return new Lane.Size("test", places, perUser, queue, Duration.ofHours(1), Duration.ofDays(1));
+  private long now;
+
+  private Lane lane(int places, int perUser, int queue) {
+    return lane(places, perUser, queue, Lane.Control.NONE);
   }
 
-  private static List<CompletableFuture<Boolean>> ask(Lane lane, String user, int times) {
+  private Lane lane(int places, int perUser, int queue, Lane.Control control) {
+    var size =
+        new Lane.Size("test", places, perUser, queue, Duration.ofHours(1), Duration.ofDays(1));
+    return new Lane(size, control, () -> now);
+  }
+
+  private Lane controlled() {
+    return lane(
+        32,
+        32,
+        1_000,
+        new Lane.Control(2, Duration.ofMillis(40), Duration.ofMillis(30), () -> 4, () -> true));
+  }
+
+  private static List<Lane.Place> ask(Lane lane, String user, int times) {
     return Stream.generate(() -> lane.ask(user)).limit(times).toList();
+  }
+
+  private static boolean isRefused(Lane.Place place) {
+    return !place.given.getNow(true);
   }
 
   @Test
   void oneUserCannotTakeEveryPlace() {
-    var lane = new Lane(size(3, 2, 10));
+    var lane = lane(3, 2, 10);
     ask(lane, "greedy", 8);
 
-    assertTrue(lane.ask("modest").getNow(false));
+    assertTrue(lane.ask("modest").given.getNow(false));
     assertEquals(6, lane.waiting());
   }
 
   @Test
   void freePlaceGoesToTheUserWhoHoldsFewest() {
-    var lane = new Lane(size(2, 2, 10));
+    var lane = lane(2, 2, 10);
     var greedy = ask(lane, "greedy", 5);
     var modest = lane.ask("modest");
 
-    lane.leave("greedy");
+    greedy.getFirst().leave(0);
 
-    assertTrue(modest.getNow(false));
-    assertFalse(greedy.get(2).isDone());
+    assertTrue(modest.given.getNow(false));
+    assertFalse(greedy.get(2).given.isDone());
   }
 
   @Test
   void backlogRefusesItsUserAtOnceUntilItHasCleared() {
-    var nanos = new AtomicLong();
-    var lane = new Lane(size(1, 1, 10), nanos::get);
-    ask(lane, "greedy", 2);
-    nanos.set(Duration.ofHours(2).toNanos());
+    var lane = lane(1, 1, 10);
+    var greedy = ask(lane, "greedy", 2);
+    now = Duration.ofHours(2).toNanos();
 
-    assertFalse(lane.ask("greedy").getNow(true));
-    assertFalse(lane.ask("modest").isDone());
-    lane.leave("greedy");
-    lane.leave("modest");
-    assertFalse(lane.ask("greedy").isDone());
+    assertTrue(isRefused(lane.ask("greedy")));
+    var modest = lane.ask("modest");
+    assertFalse(modest.given.isDone());
+    greedy.getFirst().leave(0);
+    modest.leave(0);
+    assertFalse(lane.ask("greedy").given.isDone());
   }
 
   @Test
   void fullQueueShedsTheUserWhoFillsIt() {
-    var lane = new Lane(size(1, 1, 3));
+    var lane = lane(1, 1, 3);
     var greedy = ask(lane, "greedy", 4);
 
     var modest = lane.ask("modest");
 
-    assertFalse(modest.isDone());
-    assertFalse(greedy.getLast().getNow(true));
-    var refusal =
-        assertThrows(SeqshardException.class, () -> lane.enter("greedy", new Cancellation()));
-    assertEquals(ErrorCode.OVERLOADED, refusal.code());
+    assertFalse(modest.given.isDone());
+    assertTrue(isRefused(greedy.getLast()));
+    assertTrue(isRefused(lane.ask("greedy")));
     assertEquals(3, lane.waiting());
   }
 
   @Test
+  void queueingAtTheShardsNarrowsTheLaneUntilItHasPassed() {
+    var lane = controlled();
+    var running = ask(lane, "ann", 20);
+    now += 200 * MILLI;
+    running.forEach(place -> place.leave(190 * MILLI));
+    assertEquals(10, lane.places(), "one cut for all that began before it");
+
+    now += 5 * SECOND;
+    assertEquals(32, lane.places());
+  }
+
+  @Test
+  void burstWaitsButAQueueThatStandsRefusesTheUserWhoFillsIt() {
+    var lane = controlled();
+    var greedy = ask(lane, "greedy", 200);
+    now += SECOND;
+    greedy.subList(0, 32).forEach(place -> place.leave(0));
+    assertFalse(isRefused(lane.ask("greedy")));
+
+    now += 2 * SECOND;
+    assertTrue(isRefused(lane.ask("greedy")));
+    greedy.subList(65, 200).forEach(place -> place.leave(0));
+    assertTrue(isRefused(lane.ask("greedy")));
+    assertFalse(isRefused(lane.ask("modest")));
+  }
+
+  @Test
   void cancelledRequestLeavesTheQueueAndTakesNoPlace() {
-    var lane = new Lane(size(1, 1, 3));
-    ask(lane, "first", 1);
+    var lane = lane(1, 1, 3);
+    var admission = new Admission(() -> 1, () -> now, _ -> List.of(lane));
+    var first = admission.admit("first", new Cancellation());
     var cancellation = new Cancellation();
     cancellation.cancel(ErrorCode.CANCELLED, "Gone.");
 
-    var failure = assertThrows(SeqshardException.class, () -> lane.enter("second", cancellation));
-    lane.leave("first");
+    var failure =
+        assertThrows(SeqshardException.class, () -> admission.admit("second", cancellation));
+    first.close();
 
     assertEquals(ErrorCode.CANCELLED, failure.code());
     assertEquals(List.of(0, 0), List.of(lane.running(), lane.waiting()));
@@ -92,22 +138,23 @@ class LaneTest {
 
   @Test
   void queryTurnsHeavyByItsEstimatesOrByLoopingHere() {
-    var admission = new Admission();
+    var admission = new Admission(1, () -> 3, () -> now);
     try (var costly = admission.admit("ann", new Cancellation());
         var looping = admission.admit("ann", new Cancellation())) {
       costly.charge(200e6);
       IntStream.range(0, 10_000).forEach(_ -> looping.cancellation().check());
-      assertEquals(List.of(State.LIGHT, State.LIGHT), List.of(costly.state(), looping.state()));
+      assertEquals(List.of("costly", "light"), List.of(costly.state(), looping.state()));
 
       costly.charge(200e6);
       IntStream.range(0, 1_000_000).forEach(_ -> looping.cancellation().check());
-      assertEquals(List.of(State.HEAVY, State.HEAVY), List.of(costly.state(), looping.state()));
+      assertEquals(List.of("heavy", "heavy"), List.of(costly.state(), looping.state()));
     }
   }
 
   @Test
   void heavyQueriesLeaveTheLightLaneFree() {
-    var admission = new Admission(size(1, 1, 0), size(1, 1, 0));
+    var lanes = Stream.generate(() -> lane(1, 1, 0)).limit(3).toList();
+    var admission = new Admission(() -> 1, () -> now, _ -> lanes);
     try (var heavy = admission.admit("ann", new Cancellation())) {
       heavy.becomeHeavy();
       try (var second = admission.admit("ann", new Cancellation())) {
@@ -118,7 +165,7 @@ class LaneTest {
       admission.admit("ann", new Cancellation()).close();
     }
 
-    assertEquals(List.of(0, 0), admission.lanes().stream().map(Lane::running).toList());
+    assertEquals(List.of(0, 0, 0), lanes.stream().map(Lane::running).toList());
     assertEquals(List.of(), admission.tickets());
   }
 }
