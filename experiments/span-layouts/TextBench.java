@@ -120,7 +120,7 @@ public final class TextBench {
     List<List<FileRef>> tiers = new ArrayList<>();
     List<Integer> levels = new ArrayList<>();
     long mergeNanos = 0;
-    try (var sorter = new SuffixSorter(STRIDE, store)) {
+    try (var sorter = new SuffixSorter(STRIDE, FileKind.STAGED_SUFFIXES, store, 1 << 21)) {
       for (int first = 0; first < samples; first += batch) {
         tiers.add(load(first, Math.min(samples, first + batch), sorter));
         levels.add(0);

@@ -15,6 +15,7 @@ import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.Lookup;
 import org.seqshard.index.suffix.SeedPlanner;
+import org.seqshard.index.suffix.SeekTarget;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRange;
 import org.seqshard.index.suffix.SuffixRuns;
@@ -22,6 +23,7 @@ import org.seqshard.index.suffix.SuffixSorter;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.wire.Bound;
+import org.seqshard.wire.FileKind;
 import org.seqshard.wire.MatchSource;
 
 /**
@@ -60,7 +62,7 @@ public class SeekBench {
     List<String> single = new ArrayList<>();
     List<String> repeats = new ArrayList<>();
     long touched = 0;
-    while (single.size() < 8 * Candidate.MAX_MOTIFS) {
+    while (single.size() < 2 * Candidate.MAX_MOTIFS) {
       int at = random.nextInt(genome.length() - MOTIF_BASES);
       String motif = genome.substring(at, at + MOTIF_BASES);
       var found = LongStream.builder();
@@ -93,7 +95,7 @@ public class SeekBench {
     List<StoredFile> staged = new ArrayList<>();
     long added = 0;
     for (int run = 1; run <= runs; run++) {
-      try (var sorter = new SuffixSorter(stride, store)) {
+      try (var sorter = new SuffixSorter(stride, FileKind.STAGED_SUFFIXES, store, 1 << 21)) {
         for (int family = 0; run == 1 && family < families; family++) {
           sorter.add(keys[family], 0, pack(family * FAMILY_BASES, FAMILY_BASES), FAMILY_BASES);
           ends[family] = FAMILY_BASES;
@@ -143,7 +145,7 @@ public class SeekBench {
     var routed = new LongStream.Builder[ranges.size()];
     for (int i = 0; i < patterns.size(); i++) {
       var probe = patterns.get(i).probe();
-      SeedPlanner.plan(probe, stride, entries)
+      SeedPlanner.plan(probe, new SeekTarget(stride, 0, entries, motifs.size() == 1))
           .orElseThrow()
           .lookups(probe, i, lookup -> route(lookup, lows, routed));
     }

@@ -17,7 +17,7 @@ paths:
         - { name: format, in: query, schema: { enum: [tsv, csv, json, bed, arrow, table], default: tsv } }
         - { name: version, in: query, schema: { type: string }, description: A retained version's number or pin }
         - { name: timeout, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 600 }, description: Seconds }
-        - { name: search, in: query, schema: { enum: [auto, seek, scan], default: auto } }
+        - { name: search, in: query, schema: { enum: [auto, seek, local, scan], default: auto } }
         - { name: label, in: query, schema: { type: string }, description: Lets /v1/query/failure give the cause of a broken transfer }
       requestBody:
         required: true

@@ -251,7 +251,7 @@ public final class LoadCluster implements AutoCloseable {
     if (order.getMake().getRange().getKind() == RangeKind.SUFFIX_RANGE) {
       return "MergeSuffixes";
     }
-    return order.getMake().getStagedCount() > 0 ? "SampleSuffixes" : "BuildBins";
+    return order.getMake().getStage().hasDescribe() ? "Describe" : "BuildBins";
   }
 
   public List<Node> live() {

@@ -56,7 +56,7 @@ class LoadFaultsTest {
             "HoldUploads",
             "BuildBins",
             "ReadParts",
-            "SampleSuffixes",
+            "Describe",
             "MergeSuffixes",
             "Fetch",
             "ReadChunk",
@@ -68,7 +68,7 @@ class LoadFaultsTest {
   @MethodSource("stepsAndVictims")
   void loadOutlivesTheDeathOfAnyNodeAtAnyStep(String step, int victim) {
     // Only a first load takes samples of its suffixes.
-    int stored = step.equals("SampleSuffixes") ? 0 : 1;
+    int stored = step.equals("Describe") ? 0 : 1;
     if (stored > 0) {
       cluster.load(COHORT.samples(0, stored));
     }

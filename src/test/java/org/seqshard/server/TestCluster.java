@@ -44,6 +44,7 @@ public final class TestCluster implements AutoCloseable {
           .setBinRadius(128)
           .setHalo(100)
           .setStride(2)
+          .setDeepAt(3)
           .setRangeBytes(64 << 10)
           .setMinCopies(2)
           .build();

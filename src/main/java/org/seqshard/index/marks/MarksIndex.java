@@ -1,10 +1,12 @@
 package org.seqshard.index.marks;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.seqshard.index.regions.Retained;
@@ -25,6 +27,10 @@ public final class MarksIndex {
         .forEach(
             section ->
                 sections.computeIfAbsent(section.track(), _ -> new ArrayList<>()).add(section));
+  }
+
+  public Set<String> tracks() {
+    return Collections.unmodifiableSet(sections.keySet());
   }
 
   /** A track's marks by family key, for one request and one thread. Ascending keys cost least. */

@@ -16,6 +16,7 @@ import org.seqshard.index.regions.Retained;
 import org.seqshard.index.released.ReleasedRegions;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
+import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.text.NewText;
 import org.seqshard.index.text.TextBuilder;
 import org.seqshard.index.text.TextIndex;
@@ -48,6 +49,7 @@ public final class BinRangeFiles {
       case REGIONS -> RegionFiles.merge(files, lowKey, highKey, tracks, store);
       case SPELLINGS -> new Spellings(files).merge(lowKey, highKey, samples, store);
       case DIRECTORIES -> DirectoryFiles.merge(files, lowKey, highKey, samples, store);
+      case LOCAL_PLAIN, LOCAL_VARIANTS -> SuffixRuns.mergeFamilies(files, lowKey, highKey, store);
       default -> throw new IllegalArgumentException("a bin range has no " + kind + " files");
     };
   }

@@ -37,6 +37,10 @@ final class RunCursor {
     return true;
   }
 
+  int family() {
+    return Entry.family(Entry.pointer(high, low));
+  }
+
   boolean precedes(RunCursor other) {
     return Entry.precedes(high, low, other.high, other.low);
   }

@@ -9,26 +9,37 @@ import org.seqshard.index.dna.Probe;
  *
  * @param excluded for each place, in two bits, how many bases are a mismatch there
  */
-record SeedCosts(int length, int maxMismatches, long excluded, long entries) {
+record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target) {
   /** Two cache misses that overlap with others, and their checks. */
   private static final double READ_NANOS = 80;
 
   private static final double ENTRY_NANOS = 1;
 
   /** Sending, sorting and checking it. */
-  private static final double CANDIDATE_NANOS = 100;
+  private static final double CANDIDATE_NANOS = 300;
+
+  /** Both ends of a call to another node. */
+  private static final double CALL_NANOS = 300_000;
 
   /** A visit of 5 µs to each range of 10 million entries that a seed's exact part spans. */
   private static final double SPANNED_ENTRY_NANOS = 0.0005;
 
-  /** Keeps the top two bits of the entry count, so that plans outlive small loads. */
-  static SeedCosts of(Probe probe, long entries) {
-    long top = Long.highestOneBit(entries);
+  /** The time of a seed, with the handling of its candidates. */
+  record Cost(double nanos, double candidates) {}
+
+  static SeedCosts of(Probe probe, SeekTarget target) {
     return new SeedCosts(
-        probe.length(), probe.maxMismatches(), probe.excluded(), entries & (top | top >>> 1));
+        probe.length(), probe.maxMismatches() + target.slack(), probe.excluded(), target);
   }
 
-  double nanos(Seed seed) {
+  /** What a choice of seeds should keep low. */
+  double weight(Seed seed) {
+    Cost cost = cost(seed);
+    return cost.nanos + (target.callsForChance() ? Math.min(1, cost.candidates) * CALL_NANOS : 0);
+  }
+
+  Cost cost(Seed seed) {
+    long entries = target.entries();
     int rightBases = Math.min(length - seed.start(), Entry.KEY_BASES);
     int readBases = Math.min(rightBases, RunLayout.depthOfArray(entries));
     int exactBases = Math.min(Integer.numberOfTrailingZeros(seed.laterParts()), readBases);
@@ -48,7 +59,8 @@ record SeedCosts(int length, int maxMismatches, long excluded, long entries) {
     for (int place = Math.max(0, seed.start() - Entry.LEFT_BASES); place < seed.start(); place++) {
       compare(shares, place, maxMismatches);
     }
-    return nanos + sum(shares) * entries * CANDIDATE_NANOS;
+    double candidates = sum(shares) * entries;
+    return new Cost(nanos + candidates * CANDIDATE_NANOS, candidates);
   }
 
   private void compare(double[] shares, int place, int allowed) {

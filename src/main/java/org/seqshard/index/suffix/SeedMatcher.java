@@ -21,6 +21,7 @@ final class SeedMatcher {
   final int bucketBases;
 
   private final Probe probe;
+  private final int maxMismatches;
 
   /**
    * From the seed's start on: a base that each letter matches, and the low bit of all not plain.
@@ -32,6 +33,7 @@ final class SeedMatcher {
   SeedMatcher(RunLayout layout, long lookup, Probe probe, long plainPlaces) {
     this.lookup = lookup;
     this.probe = probe;
+    this.maxMismatches = probe.maxMismatches() + Lookup.slack(lookup);
     this.seed = Lookup.seed(lookup);
     this.bucketBases = Math.min(probe.length() - seed.start(), layout.depth());
     long lowest = probe.lowestBases();
@@ -43,7 +45,7 @@ final class SeedMatcher {
             true,
             RunLayout.leftSieve(leftOf(lowest)),
             RunLayout.leftSieve(leftOf(plainPlaces)),
-            probe.maxMismatches() - seed.mismatches());
+            maxMismatches - seed.mismatches());
     var right =
         new Sieve(
             false,
@@ -94,7 +96,7 @@ final class SeedMatcher {
     int prefixBases = Lookup.prefixBases(lookup);
     // Negative as soon as one of the margins is.
     int margins =
-        (probe.maxMismatches() - Long.bitCount(differing))
+        (maxMismatches - Long.bitCount(differing))
             | (seed.mismatches() - Long.bitCount(right))
             | (Long.bitCount(right) + unseenBases - seed.mismatches())
             | -Long.bitCount((key ^ Lookup.firstKey(lookup)) >>> (KEY_BITS - 2 * prefixBases));

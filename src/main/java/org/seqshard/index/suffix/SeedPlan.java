@@ -11,10 +11,14 @@ public final class SeedPlan {
   private static final int MAX_SEED_LOOKUPS = 8;
 
   private final List<Seed> seeds;
+  private final int slack;
   private final double costNanos;
+  private final double candidates;
 
-  SeedPlan(List<Seed> seeds, double costNanos) {
+  SeedPlan(List<Seed> seeds, int slack, double costNanos, double candidates) {
     this.seeds = seeds;
+    this.slack = slack;
+    this.candidates = candidates;
     this.costNanos = costNanos;
   }
 
@@ -24,6 +28,11 @@ public final class SeedPlan {
    */
   public double costNanos() {
     return costNanos;
+  }
+
+  /** How many it is expected to find by chance. */
+  public double candidates() {
+    return candidates;
   }
 
   /** Gives the {@link Lookup}s for the probe that was planned, which has this pattern number. */
@@ -36,14 +45,16 @@ public final class SeedPlan {
           Math.min(Math.min(exactBases, probe.length() - seed.start()), Lookup.MAX_PREFIX_BASES);
       int dropped = Long.SIZE - 2 * bases;
       if (degenerate << (2 * seed.start()) >>> dropped == 0) {
-        sink.accept(Lookup.of(pattern, seed, letters << (2 * seed.start()) >>> dropped, bases));
+        sink.accept(
+            Lookup.of(pattern, slack, seed, letters << (2 * seed.start()) >>> dropped, bases));
       } else {
-        new Prefixes(probe, pattern, seed, bases, sink).extend(0, 0, 1);
+        new Prefixes(probe, pattern, slack, seed, bases, sink).extend(0, 0, 1);
       }
     }
   }
 
-  private record Prefixes(Probe probe, int pattern, Seed seed, int maxBases, LongConsumer sink) {
+  private record Prefixes(
+      Probe probe, int pattern, int slack, Seed seed, int maxBases, LongConsumer sink) {
     void extend(long prefix, int bases, int lookups) {
       for (; bases < maxBases; bases++) {
         int set = probe.set(seed.start() + bases);
@@ -57,7 +68,7 @@ public final class SeedPlan {
         }
         prefix = prefix << 2 | Integer.numberOfTrailingZeros(set);
       }
-      sink.accept(Lookup.of(pattern, seed, prefix, bases));
+      sink.accept(Lookup.of(pattern, slack, seed, prefix, bases));
     }
   }
 }

@@ -14,51 +14,52 @@ import org.seqshard.index.dna.Probe;
  * there is one chain of seeds for each phase that a match can have. Thread-safe.
  */
 public final class SeedPlanner {
-  private static final LoadingCache<Shape, Optional<SeedPlan>> PLANS =
+  private static final LoadingCache<SeedCosts, Optional<SeedPlan>> PLANS =
       Caffeine.newBuilder().maximumSize(4096).executor(Runnable::run).build(SeedPlanner::plan);
 
   private SeedPlanner() {}
 
-  private record Shape(SeedCosts costs, int stride) {}
-
   /** Seeds from some part to the probe's end, the earliest first. */
-  private record Chain(List<Seed> seeds, double nanos) {}
+  private record Chain(List<Seed> seeds, double weight) {}
 
   /**
-   * The best plan for an array of this many entries, however dear it is. There is none if the probe
-   * is too short for a part for each mismatch; only a scan finds it then.
+   * The best plan for the target, however dear it is. There is none if the probe is too short for a
+   * part for each mismatch; only a scan finds it then.
    */
-  public static Optional<SeedPlan> plan(Probe probe, int stride, long entries) {
-    return PLANS.get(new Shape(SeedCosts.of(probe, entries), stride));
+  public static Optional<SeedPlan> plan(Probe probe, SeekTarget target) {
+    return PLANS.get(SeedCosts.of(probe, target));
   }
 
-  private static Optional<SeedPlan> plan(Shape shape) {
+  private static Optional<SeedPlan> plan(SeedCosts costs) {
     List<Seed> seeds = new ArrayList<>();
-    double nanos = 0;
-    for (int phase = 0; phase < shape.stride; phase++) {
-      Optional<Chain> chain = bestChain(shape, phase);
+    for (int phase = 0; phase < costs.target().stride(); phase++) {
+      Optional<Chain> chain = bestChain(costs, phase);
       if (chain.isEmpty()) {
         return Optional.empty();
       }
       seeds.addAll(chain.get().seeds);
-      nanos += chain.get().nanos;
     }
-    return Optional.of(new SeedPlan(List.copyOf(seeds), nanos));
+    List<SeedCosts.Cost> each = seeds.stream().map(costs::cost).toList();
+    return Optional.of(
+        new SeedPlan(
+            List.copyOf(seeds),
+            costs.target().slack(),
+            each.stream().mapToDouble(SeedCosts.Cost::nanos).sum(),
+            each.stream().mapToDouble(SeedCosts.Cost::candidates).sum()));
   }
 
   /** Adds parts from the right, keeping the best chain for each place that one can start at. */
-  private static Optional<Chain> bestChain(Shape shape, int phase) {
-    SeedCosts costs = shape.costs;
+  private static Optional<Chain> bestChain(SeedCosts costs, int phase) {
     List<Integer> starts =
         Stream.iterate(
                 phase,
                 start -> start < costs.length() && start <= Seed.MAX_START,
-                start -> start + shape.stride)
+                start -> start + costs.target().stride())
             .toList();
     List<Chain> chains =
         starts.stream()
             .map(start -> new Seed(start, 0))
-            .map(seed -> new Chain(List.of(seed), costs.nanos(seed)))
+            .map(seed -> new Chain(List.of(seed), costs.weight(seed)))
             .toList();
     for (int part = 0; part < costs.maxMismatches(); part++) {
       List<Chain> later = chains;
@@ -74,13 +75,13 @@ public final class SeedPlanner {
       if (next.start() > start) {
         Seed seed = next.precededAt(start);
         List<Seed> seeds = Stream.concat(Stream.of(seed), chain.seeds.stream()).toList();
-        longer.add(new Chain(seeds, chain.nanos + costs.nanos(seed)));
+        longer.add(new Chain(seeds, chain.weight + costs.weight(seed)));
       }
     }
     return cheapest(longer.stream());
   }
 
   private static Optional<Chain> cheapest(Stream<Chain> chains) {
-    return chains.min(Comparator.comparingDouble(Chain::nanos));
+    return chains.min(Comparator.comparingDouble(Chain::weight));
   }
 }

@@ -19,6 +19,7 @@ public final class SuffixCuts {
       Comparator.comparingLong(Bound::getKey).thenComparingLong(Bound::getTie);
 
   private static final int MEDIAN_SAMPLES = 1024;
+  private static final int SAMPLES_A_RANGE = 64;
 
   private SuffixCuts() {}
 
@@ -31,6 +32,12 @@ public final class SuffixCuts {
       samples.add(rows.bound((int) row));
     }
     return samples;
+  }
+
+  /** Enough samples of one of the runs of a new section, to cut it into ranges of this size. */
+  public static List<Bound> sampleForRanges(StoredFile file, long rangeBytes) {
+    long entries = Math.min(SuffixRuns.entries(file), SuffixRuns.entriesIn(rangeBytes));
+    return sample(file, Math.max(1, entries / SAMPLES_A_RANGE));
   }
 
   /**

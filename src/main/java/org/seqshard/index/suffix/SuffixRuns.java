@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.Bound;
@@ -34,13 +35,22 @@ public final class SuffixRuns {
   /** A SUFFIXES run of the entries from low up to high, or nothing if there are none. */
   public static Optional<FileRef> merge(
       List<StoredFile> files, Bound low, Bound high, FileStore out) {
-    return write(files, low, high, FileKind.SUFFIXES, out);
+    return write(slices(files, low, high), 0, Candidate.KEYS, FileKind.SUFFIXES, out);
   }
 
   /** Like {@link #merge}, but makes a STAGED_SUFFIXES file, to send towards a range's builder. */
   public static Optional<FileRef> slice(
       List<StoredFile> files, Bound low, Bound high, FileStore scratch) {
-    return write(files, low, high, FileKind.STAGED_SUFFIXES, scratch);
+    return write(slices(files, low, high), 0, Candidate.KEYS, FileKind.STAGED_SUFFIXES, scratch);
+  }
+
+  /** A run of the files' own kind, of the entries that point to families from low up to high. */
+  public static Optional<FileRef> mergeFamilies(
+      List<StoredFile> files, int lowKey, int highKey, FileStore out) {
+    List<Slice> whole = slices(files, SuffixCuts.START, SuffixCuts.END);
+    return whole.isEmpty()
+        ? Optional.empty()
+        : write(whole, lowKey, highKey, files.getFirst().ref().getKind(), out);
   }
 
   /** Reads a whole run, to see that its entries are in order and from low up to high. */
@@ -57,10 +67,13 @@ public final class SuffixRuns {
     return rows.rank(low) == 0 && rows.rank(high) == run.entries();
   }
 
-  private record Slice(Run run, RunRows rows, int firstRow, int endRow) {}
+  private record Slice(Run run, RunRows rows, int firstRow, int endRow) {
+    RunCursor cursor() {
+      return new RunCursor(run, firstRow, endRow);
+    }
+  }
 
-  private static Optional<FileRef> write(
-      List<StoredFile> files, Bound low, Bound high, FileKind kind, FileStore store) {
+  private static List<Slice> slices(List<StoredFile> files, Bound low, Bound high) {
     List<Slice> slices = new ArrayList<>();
     for (StoredFile file : files) {
       var run = new Run(file);
@@ -70,32 +83,51 @@ public final class SuffixRuns {
         slices.add(slice);
       }
     }
-    if (slices.isEmpty()) {
-      return Optional.empty();
-    }
+    return slices;
+  }
+
+  private static Optional<FileRef> write(
+      List<Slice> slices, int lowKey, int highKey, FileKind kind, FileStore store) {
     var keys = new BitSet();
     slices.forEach(slice -> slice.rows.addFamilies(slice.firstRow, slice.endRow, keys));
+    int allFamilies = keys.cardinality();
+    keys.clear(0, lowKey);
+    keys.clear(highKey, Candidate.KEYS);
+    boolean keepsAll = keys.cardinality() == allFamilies;
+    long entries = 0;
+    for (Slice slice : slices) {
+      entries += keepsAll ? slice.endRow - slice.firstRow : count(slice.cursor(), keys);
+    }
+    if (entries == 0) {
+      return Optional.empty();
+    }
     var families = new FamilyNumbers(keys);
     try (var out = store.create(kind)) {
-      var writer = new RunWriter(layoutFor(slices, families), families, out);
-      var heap =
-          new CursorHeap(
-              slices.stream().map(s -> new RunCursor(s.run, s.firstRow, s.endRow)).toList());
+      var writer = new RunWriter(layoutFor(slices, families, entries), families, out);
+      var heap = new CursorHeap(slices.stream().map(Slice::cursor).toList());
       for (; !heap.isEmpty(); heap.advance()) {
-        writer.add(heap.least().high, heap.least().low);
+        if (keepsAll || keys.get(heap.least().family())) {
+          writer.add(heap.least().high, heap.least().low);
+        }
       }
       return Optional.of(writer.finish());
     }
   }
 
-  private static RunLayout layoutFor(List<Slice> slices, FamilyNumbers families) {
+  private static long count(RunCursor cursor, BitSet families) {
+    long count = 0;
+    do {
+      count += families.get(cursor.family()) ? 1 : 0;
+    } while (cursor.advance());
+    return count;
+  }
+
+  private static RunLayout layoutFor(List<Slice> slices, FamilyNumbers families, long entries) {
     int maxOffset = 0;
-    long entries = 0;
     long firstKey = Long.MAX_VALUE;
     long lastKey = 0;
     for (Slice slice : slices) {
       maxOffset = Math.max(maxOffset, slice.run.layout().maxOffset());
-      entries += slice.endRow - slice.firstRow;
       firstKey = Math.min(firstKey, slice.rows.bound(slice.firstRow).getKey());
       lastKey = Math.max(lastKey, slice.rows.bound(slice.endRow - 1).getKey());
     }

@@ -11,18 +11,19 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.seqshard.index.dna.Bases;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
 /**
- * Sorts the suffixes of new dictionary text into one STAGED_SUFFIXES file, in at most 64 MiB of
- * heap. Not thread-safe: give each thread its own, and pass all their files to {@link SuffixRuns}.
+ * Sorts the suffixes of new dictionary text into one file, with 32 bytes of heap for each entry
+ * that it may buffer. Not thread-safe: give each thread its own, and pass all their files to {@link
+ * SuffixRuns}.
  */
 public final class SuffixSorter implements AutoCloseable {
-  private static final int BUFFER_ENTRIES = 1 << 21;
-
   private final int stride;
+  private final FileKind kind;
   private final FileStore scratch;
   private final int bufferEntries;
   private final EntryBuffer buffer = new EntryBuffer();
@@ -30,11 +31,8 @@ public final class SuffixSorter implements AutoCloseable {
   private final BitSet bufferedFamilies = new BitSet();
   private int maxOffset;
 
-  public SuffixSorter(int stride, FileStore scratch) {
-    this(stride, scratch, BUFFER_ENTRIES);
-  }
-
-  SuffixSorter(int stride, FileStore scratch, int bufferEntries) {
+  public SuffixSorter(int stride, FileKind kind, FileStore scratch, int bufferEntries) {
+    this.kind = kind;
     this.stride = stride;
     this.scratch = scratch;
     this.bufferEntries = bufferEntries;
@@ -47,8 +45,13 @@ public final class SuffixSorter implements AutoCloseable {
    * @param bases packed as in {@link Bases}, with its spare word; read during the call only
    */
   public void add(int family, int firstOffset, long[] bases, int length) {
-    int last = length - Bases.WINDOW + Seed.MAX_START;
-    for (int at = Math.floorMod(-firstOffset, stride); at <= last; at += stride) {
+    add(family, firstOffset, bases, length, 0, length - Bases.WINDOW + 1);
+  }
+
+  /** The same, but only for the windows that start from one place in the piece up to another. */
+  public void add(int family, int firstOffset, long[] bases, int length, int from, int to) {
+    int last = to - 1 + Seed.MAX_START;
+    for (int at = from + Math.floorMod(-firstOffset - from, stride); at <= last; at += stride) {
       long pointer = Entry.pointerTo(family, firstOffset + at);
       // Beyond the piece come random bases: a constant would crowd a few buckets.
       long noise = BitMixer.mix64(pointer);
@@ -73,7 +76,7 @@ public final class SuffixSorter implements AutoCloseable {
     spill();
     return spills.size() == 1
         ? Optional.of(spills.removeLast())
-        : SuffixRuns.slice(scratch.open(spills), SuffixCuts.START, SuffixCuts.END, scratch);
+        : SuffixRuns.mergeFamilies(scratch.open(spills), 0, Candidate.KEYS, scratch);
   }
 
   private void spill() {
@@ -86,7 +89,7 @@ public final class SuffixSorter implements AutoCloseable {
     long lastKey = Entry.key(buffer.high(entries - 1));
     var families = new FamilyNumbers(bufferedFamilies);
     var layout = RunLayout.choose(stride, families.count(), maxOffset, entries, firstKey, lastKey);
-    try (var out = scratch.create(FileKind.STAGED_SUFFIXES)) {
+    try (var out = scratch.create(kind)) {
       var writer = new RunWriter(layout, families, out);
       for (int i = 0; i < entries; i++) {
         writer.add(buffer.high(i), buffer.low(i));

@@ -3,22 +3,33 @@ package org.seqshard.ingest.build;
 import com.google.common.base.Stopwatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.index.bins.DirectoryFiles;
+import org.seqshard.index.marks.MarksIndex;
+import org.seqshard.index.range.BinRange;
 import org.seqshard.index.range.BinRangeBuilder;
 import org.seqshard.index.range.BinRangeFiles;
+import org.seqshard.index.range.NewSuffixes;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
+import org.seqshard.index.suffix.LocalSuffixes;
+import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.index.suffix.SuffixSorter;
+import org.seqshard.index.text.NewText;
 import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.StagedSlices;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.wire.BinTask;
+import org.seqshard.wire.Bound;
+import org.seqshard.wire.DescribeTask;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.TaskResult;
 
 /** Makes the new files of a bin range that a build has given to this node. */
@@ -50,24 +61,60 @@ public final class BinBuilder {
   private TaskResult.Builder build(Range range, StagedSlices staged, BinTask task, Site site) {
     site.ended().check();
     List<StoredFile> existing = store.open(range.getFilesList());
-    try (var sorter = new SuffixSorter(catalog.current().settings().getStride(), store)) {
-      var result = TaskResult.newBuilder();
-      result.addAllFiles(
+    List<StoredFile> kept = task.getPurge() ? List.of() : existing;
+    MarksIndex marks = BinRange.open(kept).marks();
+    try (var suffixes = new NewSuffixes(task.getSectionsList(), marks, stride(), store)) {
+      List<FileRef> files =
           task.getPurge()
-              ? rebuild(existing, task.getIndex(), sorter)
-              : extend(existing, staged, sorter, site));
-      sorter
-          .finish()
-          .ifPresent(
-              file ->
-                  result.addStaged(file).setSuffixEntries(SuffixRuns.entries(store.open(file))));
-      return result;
+              ? rebuild(existing, task.getIndex(), suffixes.newText())
+              : extend(existing, staged, suffixes.newText(), site);
+      var after = BinRange.open(Stream.concat(kept.stream(), store.open(files).stream()).toList());
+      return result(suffixes.finish(after), _ -> List.of())
+          .addAllFiles(files)
+          .setCoverage(NewSuffixes.coverage(after));
     }
   }
 
+  TaskResult describe(DescribeTask task, Range range, Site site) {
+    return workers.run(
+        () -> {
+          site.ended().check();
+          var whole = BinRange.open(store.open(range.getFilesList()));
+          long rangeBytes = catalog.current().settings().getRangeBytes();
+          return result(
+                  NewSuffixes.ofAll(whole, task.getSectionsList(), stride(), store),
+                  run -> SuffixCuts.sampleForRanges(run, rangeBytes))
+              .build();
+        });
+  }
+
+  private TaskResult.Builder result(
+      Map<Section, FileRef> runs, Function<StoredFile, List<Bound>> samples) {
+    var result = TaskResult.newBuilder();
+    runs.forEach(
+        (section, file) -> {
+          StoredFile run = store.open(file);
+          result
+              .addStaged(file)
+              .addRunsBuilder()
+              .setSection(section)
+              .setFile(file)
+              .setEntries(SuffixRuns.entries(run))
+              .addAllSamples(samples.apply(run));
+          if (LocalSuffixes.KINDS.containsValue(file.getKind())) {
+            result.addFiles(file);
+          }
+        });
+    return result;
+  }
+
+  private int stride() {
+    return catalog.current().settings().getStride();
+  }
+
   private List<FileRef> extend(
-      List<StoredFile> existing, StagedSlices staged, SuffixSorter sorter, Site site) {
-    try (var builder = new BinRangeBuilder(existing, store, sorter::add)) {
+      List<StoredFile> existing, StagedSlices staged, NewText newText, Site site) {
+    try (var builder = new BinRangeBuilder(existing, store, newText)) {
       staged.forEachBin(
           (text, sample) -> {
             site.ended().check();
@@ -79,13 +126,12 @@ public final class BinBuilder {
     }
   }
 
-  private List<FileRef> rebuild(List<StoredFile> existing, long index, SuffixSorter sorter) {
+  private List<FileRef> rebuild(List<StoredFile> existing, long index, NewText newText) {
     CatalogState state = catalog.awaitIndex(index);
     var shown =
         new VisibleRecords(state.awaitsMigration() ? state.samples() : state.dataset().samples());
     List<FileRef> files =
-        BinRangeFiles.rebuild(
-            existing, shown.samples(), shown, shown.holders(), store, sorter::add);
+        BinRangeFiles.rebuild(existing, shown.samples(), shown, shown.holders(), store, newText);
     // As after a merge: damage that came after a check would get fresh checksums.
     existing.forEach(StoredFile::checkWhole);
     return files;

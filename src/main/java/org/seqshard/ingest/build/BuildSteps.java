@@ -1,11 +1,19 @@
 package org.seqshard.ingest.build;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.replica.Groups;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.ingest.table.Build;
@@ -14,27 +22,89 @@ import org.seqshard.ingest.table.Made;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Coverage;
+import org.seqshard.wire.DescribeTask;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
-import org.seqshard.wire.SampleTask;
+import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.Section;
+import org.seqshard.wire.SectionRun;
 import org.seqshard.wire.Stage;
+import org.seqshard.wire.Staged;
 import org.seqshard.wire.SuffixTask;
 
 /** The stages of a build, in order. */
 public record BuildSteps(Build build, CatalogState parent) {
-  private static final int SAMPLES_A_RANGE = 64;
-
   /** Returns the commit's changes to ranges. */
   public CommitVersion run(BinTask task) {
     boolean first = parent.ranges().isEmpty();
     List<Range> binRanges = first ? firstBinRanges(task) : parent.ranges(RangeKind.BIN_RANGE);
-    List<Made> bins = build.run("bins", binRanges, Stage.newBuilder().setBins(task).build());
+    ListMultimap<Section, Range> existing =
+        Ranges.bySection(task.getPurge() ? List.of() : parent.ranges());
+    BinTask bins = task.toBuilder().addAllSections(existing.keySet()).build();
+    List<Made> made = build.run("bins", binRanges, Stage.newBuilder().setBins(bins).build());
+    List<Section> sections =
+        Sections.choose(existing.keySet(), coverage(made), sampleBases(task), parent.settings());
+    List<Section> fresh = sections.stream().filter(one -> !existing.containsKey(one)).toList();
+    List<SectionRun> runs = runs(made);
+    if (!fresh.isEmpty()) {
+      var describe = DescribeTask.newBuilder().addAllSections(fresh);
+      made = build.run("sections", binRanges, Stage.newBuilder().setDescribe(describe).build());
+      runs.addAll(runs(made));
+    }
+    runs.removeIf(run -> !sections.contains(run.getSection()));
+    List<Range> suffixRanges = new ArrayList<>();
+    for (Section section : sections) {
+      List<SectionRun> own = runs.stream().filter(run -> run.getSection().equals(section)).toList();
+      if (fresh.contains(section)) {
+        suffixRanges.addAll(firstSuffixRanges(section, own));
+      } else if (!own.isEmpty()) {
+        suffixRanges.addAll(existing.get(section));
+      }
+    }
+    var _ = build.run("suffixes", suffixRanges, sortStage(runs, made));
+    return build.finish().toBuilder()
+        .addAllDroppedSections(Sets.difference(existing.keySet(), Set.copyOf(sections)))
+        .build();
+  }
+
+  private static Coverage coverage(List<Made> bins) {
+    var sum = Coverage.newBuilder();
+    for (Made made : bins) {
+      Coverage one = made.result().getCoverage();
+      sum.setDictionary(sum.getDictionary() + one.getDictionary());
+      one.getTracksMap()
+          .forEach(
+              (track, bases) -> sum.putTracks(track, sum.getTracksOrDefault(track, 0) + bases));
+    }
+    return sum.build();
+  }
+
+  private long sampleBases(BinTask task) {
+    return parent.dataset().samples().stream().mapToLong(SampleRecord::getBases).sum()
+        + task.getAdditionsList().stream()
+            .filter(addition -> addition.getTrack().isEmpty())
+            .mapToLong(addition -> addition.getUpload().getBases())
+            .sum();
+  }
+
+  private static List<SectionRun> runs(List<Made> stage) {
+    List<SectionRun> runs = new ArrayList<>();
+    stage.forEach(made -> runs.addAll(made.result().getRunsList()));
+    return runs;
+  }
+
+  /** The last stage of the bin ranges tells which nodes have the runs. */
+  private static Stage sortStage(List<SectionRun> runs, List<Made> bins) {
+    Map<FileRef, Staged> byFile = new HashMap<>();
+    bins.forEach(made -> made.staged().forEach(staged -> byFile.put(staged.getFile(), staged)));
     var sort = Stage.newBuilder().setSuffixes(SuffixTask.getDefaultInstance());
-    bins.forEach(made -> sort.addAllStaged(made.staged()));
-    List<Range> suffixRanges =
-        first ? firstSuffixRanges(bins) : parent.ranges(RangeKind.SUFFIX_RANGE);
-    var _ = build.run("suffixes", suffixRanges, sort.build());
-    return build.finish();
+    for (SectionRun run : runs) {
+      Staged staged = Objects.requireNonNull(byFile.get(run.getFile()));
+      sort.addStaged(staged.toBuilder().setSection(run.getSection()));
+    }
+    return sort.build();
   }
 
   /** Staged sizes say little, as most of a cohort's text is shared. Ranges split as they grow. */
@@ -52,24 +122,19 @@ public record BuildSteps(Build build, CatalogState parent) {
   }
 
   /** Of equal sizes, and at most half full. */
-  private List<Range> firstSuffixRanges(List<Made> bins) {
-    long entries = bins.stream().mapToLong(made -> made.result().getSuffixEntries()).sum();
+  private List<Range> firstSuffixRanges(Section section, List<SectionRun> runs) {
+    long entries = runs.stream().mapToLong(SectionRun::getEntries).sum();
     int members = (int) parent.nodes().values().stream().filter(n -> !n.getDraining()).count();
     long bySize = 2 * SuffixRuns.bytesFor(entries) / parent.settings().getRangeBytes();
-    int count =
-        Math.toIntExact(Math.max(Groups.leastRanges(RangeKind.SUFFIX_RANGE, members), bySize));
-    var task =
-        SampleTask.newBuilder().setStep(Math.max(1, entries / ((long) SAMPLES_A_RANGE * count)));
-    List<Bound> samples = new ArrayList<>();
-    build
-        .run(
-            "samples",
-            bins.stream().map(Made::range).toList(),
-            Stage.newBuilder().setSamples(task).build())
-        .forEach(made -> samples.addAll(made.result().getSamplesList()));
+    int least =
+        section.getTrack().equals(Sections.NO_TRACK)
+            ? Groups.leastRanges(RangeKind.SUFFIX_RANGE, members)
+            : 1;
+    List<Bound> samples = runs.stream().flatMap(run -> run.getSamplesList().stream()).toList();
     List<Bound> bounds = new ArrayList<>(List.of(SuffixCuts.START));
-    bounds.addAll(SuffixCuts.cuts(samples, count));
+    bounds.addAll(SuffixCuts.cuts(samples, Math.toIntExact(Math.max(least, bySize))));
     bounds.add(SuffixCuts.END);
-    return build.place(Range.newBuilder().setKind(RangeKind.SUFFIX_RANGE), bounds);
+    var like = Range.newBuilder().setKind(RangeKind.SUFFIX_RANGE).setSection(section);
+    return build.place(like, bounds);
   }
 }

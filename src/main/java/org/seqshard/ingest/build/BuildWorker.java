@@ -85,7 +85,7 @@ public record BuildWorker(
     }
     return switch (stage.getTaskCase()) {
       case BINS -> bins.run(stage.getBins(), make.getRange(), site);
-      case SAMPLES -> suffixes.sample(stage.getSamples(), make.getStagedList());
+      case DESCRIBE -> bins.describe(stage.getDescribe(), make.getRange(), site);
       case SUFFIXES -> suffixes.run(stage.getStagedList(), make.getRange(), site);
       case TASK_NOT_SET -> throw new IllegalArgumentException("a stage without a task");
     };

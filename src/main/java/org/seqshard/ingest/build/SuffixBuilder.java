@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.PendingFile;
 import org.seqshard.index.store.StoredFile;
-import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.ingest.transfer.Parts;
@@ -21,7 +20,6 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
-import org.seqshard.wire.SampleTask;
 import org.seqshard.wire.Staged;
 import org.seqshard.wire.TaskResult;
 
@@ -29,20 +27,13 @@ import org.seqshard.wire.TaskResult;
 public record SuffixBuilder(String self, FileStore store, Parts parts, Workers workers) {
   private static final int COPY_STEP_BYTES = 1 << 20;
 
-  TaskResult sample(SampleTask task, List<FileRef> staged) {
-    var samples = TaskResult.newBuilder();
-    for (StoredFile file : store.open(staged)) {
-      samples.addAllSamples(SuffixCuts.sample(file, task.getStep()));
-    }
-    return samples.build();
-  }
-
   /** Merges the range's share of the staged files into one run. */
   TaskResult run(List<Staged> staged, Range range, Site site) {
     var pulling = Stopwatch.createStarted();
     List<StoredFile> inputs = new ArrayList<>();
     List<Parts.Want> wants = new ArrayList<>();
     staged.stream()
+        .filter(one -> one.getSection().equals(range.getSection()))
         .collect(
             groupingBy(
                 Staged::getNodesList, Collectors.mapping(Staged::getFile, Collectors.toList())))

@@ -197,11 +197,7 @@ final class Making {
         .addAllSources(Crew.names(crew.live(task.before.keepers)))
         .addAllSources(Crew.names(crew.replicas(range)));
     var make =
-        order
-            .getMakeBuilder()
-            .setStageKey(stageKey)
-            .setRange(range.toBuilder().clearReplicas())
-            .addAllStaged(task.before.staged);
+        order.getMakeBuilder().setStageKey(stageKey).setRange(range.toBuilder().clearReplicas());
     if (!told.contains(node)) {
       make.setStage(stage);
     }

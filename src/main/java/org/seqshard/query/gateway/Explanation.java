@@ -32,13 +32,18 @@ final class Explanation {
   private static String choice(SearchPlan plan, String binRanges) {
     String costs =
         "estimated CPU: seek %s, scan %s".formatted(time(plan.seekNanos()), time(plan.scanNanos()));
-    if (!plan.seeks()) {
-      return "scan (%s)\nthe dictionaries of %s".formatted(costs, binRanges);
+    String inBins = plan.seeksLocally() ? "a local seek" : "a scan";
+    if (!plan.asksSuffixRanges()) {
+      return plan.seeksLocally()
+          ? "local seek (%s)\nthe local suffixes of %s".formatted(costs, binRanges)
+          : "scan (%s)\nthe dictionaries of %s".formatted(costs, binRanges);
     }
-    return "seek (%s)\nlook-ups in %s\nthen the bin ranges that hold candidates, or a scan if over %d"
+    return "seek (%s)\nlook-ups in %s%s\nthen the bin ranges that hold candidates, or %s if over %d"
         .formatted(
             costs,
             ranges("suffix", plan.seek().needs().stream().map(NeededRange::route).toList()),
+            plan.track().isEmpty() ? "" : " of the track " + plan.track(),
+            inBins,
             plan.maxCandidates());
   }
 

@@ -71,8 +71,7 @@ public final class Gateway {
         context(layout, dataset, cancellation, account::queued, MissingRanges::error);
     return new ClusterEngine(
         dataset,
-        new ScanRunner(
-            layout, dataset, state.settings().getStride(), search, context, account::charge),
+        new ScanRunner(layout, dataset, search, context, account::charge),
         new Directories(layout, context),
         knownChroms,
         account::charge);

@@ -3,6 +3,7 @@ package org.seqshard.query.gateway;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -10,17 +11,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
-import org.seqshard.index.suffix.SuffixRuns;
-import org.seqshard.wire.FileRef;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Section;
 
 /** The ranges of one catalog state, arranged for routing. Immutable. */
 final class Layout {
   /** The ranges of one index, in key order. */
-  record Index(List<Route> routes, long[] lowKeys) {
+  record Index(List<Route> routes, long[] lowKeys, long bytes) {
     Index(List<Route> routes) {
-      this(routes, routes.stream().mapToLong(r -> r.range().getLow().getKey()).toArray());
+      this(
+          routes,
+          routes.stream().mapToLong(r -> r.range().getLow().getKey()).toArray(),
+          routes.stream().mapToLong(r -> Ranges.bytes(r.range())).sum());
     }
 
     /** The last range that may hold the key. */
@@ -44,9 +48,9 @@ final class Layout {
 
   private final List<Range> ranges;
   private final Index bins;
-  private final Index suffixes;
+  private final Map<Section, Index> suffixes = new LinkedHashMap<>();
   private final Map<Integer, Route> byId;
-  private final long suffixEntries;
+  private final SuffixSections sections;
 
   /** Takes over the routes of the ranges that an earlier layout has too. */
   Layout(
@@ -60,14 +64,12 @@ final class Layout {
         };
     this.ranges = state.ranges();
     this.bins = new Index(state.ranges(RangeKind.BIN_RANGE).stream().map(route).toList());
-    this.suffixes = new Index(state.ranges(RangeKind.SUFFIX_RANGE).stream().map(route).toList());
+    Ranges.bySection(ranges)
+        .asMap()
+        .forEach(
+            (section, its) -> suffixes.put(section, new Index(its.stream().map(route).toList())));
     this.byId = routes().collect(Collectors.toMap(r -> r.range().getId(), r -> r));
-    this.suffixEntries =
-        SuffixRuns.entriesIn(
-            suffixes.routes.stream()
-                .flatMap(r -> r.range().getFilesList().stream())
-                .mapToLong(FileRef::getBytes)
-                .sum());
+    this.sections = new SuffixSections(suffixes, bins, state.settings().getStride());
   }
 
   private static long fileSet(Range range) {
@@ -85,20 +87,16 @@ final class Layout {
     return bins;
   }
 
-  Index suffixes() {
-    return suffixes;
+  SuffixSections sections() {
+    return sections;
   }
 
   Stream<Route> routes() {
-    return Stream.concat(bins.routes.stream(), suffixes.routes.stream());
+    return Stream.concat(
+        bins.routes.stream(), suffixes.values().stream().flatMap(index -> index.routes.stream()));
   }
 
   @Nullable Route route(int rangeId) {
     return byId.get(rangeId);
-  }
-
-  /** An estimate, from the sizes of the files. */
-  long suffixEntries() {
-    return suffixEntries;
   }
 }

@@ -103,12 +103,13 @@ final class MatchRows implements RowSource {
       waiting.addAll(Lists.partition(motifs, DEAR_MOTIFS));
       return;
     }
-    Optional<RowSource> sought = plan.seeks() ? runner.matchesBySeek(scan, plan) : Optional.empty();
-    if (plan.seeks() && sought.isEmpty() && motifs.size() > 1) {
+    Optional<RowSource> sought =
+        plan.asksSuffixRanges() ? runner.matchesBySeek(scan, plan) : Optional.empty();
+    if (sought.isEmpty() && plan.seeks() && !plan.seeksLocally() && motifs.size() > 1) {
       waiting.addAll(Lists.partition(motifs, Math.ceilDiv(motifs.size(), OVERFLOW_PARTS)));
       return;
     }
-    RowSource rows = sought.orElseGet(() -> runner.matchesByScan(scan, plan));
+    RowSource rows = sought.orElseGet(() -> runner.matchesInBins(scan, plan));
     current = eachRequest.apply(rows, scan);
   }
 

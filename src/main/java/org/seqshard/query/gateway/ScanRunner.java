@@ -3,7 +3,6 @@ package org.seqshard.query.gateway;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.util.concurrent.AtomicDouble;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,12 +13,13 @@ import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Candidate;
-import org.seqshard.index.match.MarksUse;
+import org.seqshard.index.suffix.Found;
 import org.seqshard.query.shard.CandidateCodec;
 import org.seqshard.query.shard.RowCodec;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.ScanWork;
+import org.seqshard.wire.ScanWork.Candidates;
 import org.seqshard.wire.ShardReply;
 import org.seqshard.wire.ShardRequest;
 
@@ -41,7 +41,6 @@ final class ScanRunner {
 
   private final Layout layout;
   private final Dataset dataset;
-  private final int stride;
   private final Search search;
   private final Scatter.Context context;
   private final DoubleConsumer charge;
@@ -49,14 +48,12 @@ final class ScanRunner {
   ScanRunner(
       Layout layout,
       Dataset dataset,
-      int stride,
       Search search,
       Scatter.Context context,
       DoubleConsumer charge) {
     this.charge = charge;
     this.layout = layout;
     this.dataset = dataset;
-    this.stride = stride;
     this.search = search;
     this.context = context;
   }
@@ -71,26 +68,26 @@ final class ScanRunner {
       double lists = (double) scan.getFamilies().getKeysCount() * dataset.samples().size();
       nanos = Math.min(nanos, LIST_NANOS * lists);
     }
-    return read(scan, false, needs, nanos);
+    return read(scan, Candidates.SENT, needs, nanos);
   }
 
-  RowSource matchesByScan(Scan scan, SearchPlan plan) {
-    return read(
-        scan, true, routes(scan).stream().map(NeededRange::whole).toList(), plan.scanNanos());
+  /** Has every bin range find its own candidates. */
+  RowSource matchesInBins(Scan scan, SearchPlan plan) {
+    List<NeededRange> needs = routes(scan).stream().map(NeededRange::whole).toList();
+    return plan.seeksLocally()
+        ? read(scan, Candidates.LOCAL, needs, plan.localNanos())
+        : read(scan, Candidates.SCANNED, needs, plan.scanNanos());
   }
 
   /** Nothing if the seek finds more candidates than the plan allows. */
   Optional<RowSource> matchesBySeek(Scan scan, SearchPlan plan) {
     double each = CANDIDATE_NANOS + CANDIDATE_SAMPLE_NANOS * dataset.samples().size();
-    return seek(plan).map(found -> read(scan, false, byBinRange(found), each * found.length));
+    return seek(plan)
+        .map(found -> read(scan, Candidates.SENT, byBinRange(found), each * found.length));
   }
 
   SearchPlan plan(Scan scan) {
-    double covered = 1;
-    for (String track : MarksUse.requiredTracks(scan)) {
-      covered = Math.min(covered, dataset.track(track).mostCovered());
-    }
-    return new SearchPlan(scan.getLeft().getMatches(), covered, layout, stride, search);
+    return new SearchPlan(scan, dataset, layout.sections(), search);
   }
 
   /** The bin ranges that can hold rows of the scan. */
@@ -105,7 +102,7 @@ final class ScanRunner {
         : bins.routes();
   }
 
-  /** The candidates, sorted and distinct, unless there are so many that a scan is better. */
+  /** The candidates, sorted and distinct, unless there are so many that another way is better. */
   private Optional<long[]> seek(SearchPlan plan) {
     LongConsumer spent = prepaid(plan.seekNanos());
     var found = new LongArrayList();
@@ -118,15 +115,7 @@ final class ScanRunner {
         }
       }
     }
-    long[] sorted = found.buffer;
-    Arrays.sort(sorted, 0, found.size());
-    int distinct = 0;
-    for (int i = 0; i < found.size(); i++) {
-      if (distinct == 0 || sorted[i] != sorted[distinct - 1]) {
-        sorted[distinct++] = sorted[i];
-      }
-    }
-    return Optional.of(Arrays.copyOf(sorted, distinct));
+    return Optional.of(Found.distinct(found));
   }
 
   private List<NeededRange> byBinRange(long[] candidates) {
@@ -143,12 +132,13 @@ final class ScanRunner {
     return needs;
   }
 
-  private RowSource read(Scan scan, boolean allText, List<NeededRange> needs, double cpuNanos) {
+  private RowSource read(
+      Scan scan, Candidates candidates, List<NeededRange> needs, double cpuNanos) {
     LongConsumer spent = prepaid(cpuNanos);
     boolean combine =
         scan.getMeasuresCount() > 0
             && scan.getOutputsList().stream().allMatch(key -> SMALL_KEYS.contains(key.getField()));
-    var work = ScanWork.newBuilder().setScan(scan).setAllText(allText).setCombine(combine);
+    var work = ScanWork.newBuilder().setScan(scan).setCandidates(candidates).setCombine(combine);
     RangeWork errand = RangeWork.of(ShardRequest.newBuilder().setScan(work), needs, cpuNanos);
     if (errand.streams() && needs.size() > 1) {
       // Once rows have gone to the client, a missing range can only break the transfer.

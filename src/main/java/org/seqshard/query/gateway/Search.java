@@ -6,6 +6,8 @@ public enum Search {
   AUTO,
   /** Through the suffix ranges, unless the motif is too short for seeds or too common to ship. */
   SEEK,
+  /** Through each bin range's own suffixes, if the cohort is deep and the motif has seeds. */
+  LOCAL,
   /** By reading the dictionaries. */
   SCAN
 }

@@ -6,28 +6,40 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.match.MarksUse;
 import org.seqshard.index.suffix.Lookup;
 import org.seqshard.index.suffix.SeedPlan;
 import org.seqshard.index.suffix.SeedPlanner;
+import org.seqshard.index.suffix.SeekTarget;
+import org.seqshard.query.gateway.SuffixSections.Part;
+import org.seqshard.query.gateway.SuffixSections.Scope;
 import org.seqshard.query.shard.LongBytes;
 import org.seqshard.wire.MatchSource;
+import org.seqshard.wire.Scan;
 import org.seqshard.wire.SeekWork;
 import org.seqshard.wire.ShardRequest;
 
-/** The costs of seeking and of scanning for one request's motifs, and the choice between them. */
+/**
+ * What each way of finding one request's motifs costs, and the choice between them: a seek in the
+ * suffix ranges, a seek in every bin range's local suffixes, or a scan.
+ */
 final class SearchPlan {
-  /** A scan's time for one pattern and one base of dictionary. */
+  /** A scan's time for one pattern and one base of text. */
   private static final double SCAN_NANOS = 0.5;
 
   /** A scan that marks confine to a track costs this share of a whole one, to read the marks. */
-  private static final double MARKS_SHARE = 0.05;
+  private static final double MARKS_SHARE = 0.02;
 
-  /** It also reads this many bases for each in a region, since variants lie scattered. */
+  /** It also reads this many bases for each in a region, since samples' regions differ. */
   private static final double READ_FOR_COVERED = 3;
 
   /** What a candidate costs beyond a scan's hit: to be found, sent twice and sorted. */
   private static final double CANDIDATE_NANOS = 250;
+
+  /** The same where it is found in its own bin range. */
+  private static final double LOCAL_CANDIDATE_NANOS = 100;
 
   /** The calls of a seek, which a scan does without; a scan makes about as many of its own. */
   private static final double CALLS_NANOS = 1e6;
@@ -35,37 +47,66 @@ final class SearchPlan {
   /** Bounds a query's candidates to 16 MB. */
   private static final int MAX_CANDIDATES = 2_000_000;
 
+  /** Where local suffixes can take over, a gateway passes on some 100 kB of a repeat's at most. */
+  private static final int MAX_REPEAT_CANDIDATES = 1 << 15;
+
+  /** A track this narrow has its sections on the gateway, and local suffixes lack that filter. */
+  private static final double NARROW_SHARE = 0.1;
+
+  private static final int MAX_NARROW_CANDIDATES = 1 << 17;
+
+  /** Beyond that, each motif of a batch may have as many as a single copy with its variants. */
+  private static final int CANDIDATES_A_MOTIF = 64;
+
   /** How many times its even share of the candidates a range may give. */
   private static final int UNEVENNESS = 4;
 
+  /** More motifs than this call most bin ranges whatever is found by chance. */
+  private static final int FEW_MOTIFS = 16;
+
   private final MatchSource source;
-  private final Layout layout;
+  private final SuffixSections sections;
+  private final Scope scope;
   private final Search search;
   private final List<Pattern> patterns;
+
+  /** For each pattern in turn, a plan for each part of the scope. */
   private final List<SeedPlan> seeds = new ArrayList<>();
+
   private final BitSet scanned = new BitSet();
   private final double scanNanos;
   private double seekNanos;
+  private double chanceCandidates;
 
-  /** Rows lie in regions that cover at most the given share of the text. */
-  SearchPlan(MatchSource source, double covered, Layout layout, int stride, Search search) {
-    this.source = source;
-    this.layout = layout;
+  SearchPlan(Scan scan, Dataset dataset, SuffixSections sections, Search search) {
+    List<String> tracks = MarksUse.requiredTracks(scan);
+    this.source = scan.getLeft().getMatches();
+    this.sections = sections;
+    this.scope = sections.narrowest(tracks);
     this.search = search;
     this.patterns = Pattern.of(source);
-    double bases =
-        Math.min(1, MARKS_SHARE + READ_FOR_COVERED * covered) * layout.suffixEntries() * stride;
+    double share = scopeShare();
+    for (String track : tracks) {
+      share = Math.min(share, READ_FOR_COVERED * dataset.track(track).mostCovered());
+    }
+    double bases = Math.min(1, MARKS_SHARE + share) * sections.whole().bases();
     this.scanNanos = CALLS_NANOS + SCAN_NANOS * bases * patterns.size();
     double seekLimit =
         switch (search) {
           case AUTO -> scanNanos / patterns.size();
-          case SEEK -> Double.MAX_VALUE;
+          case SEEK, LOCAL -> Double.MAX_VALUE;
           case SCAN -> -1;
         };
+    List<SeekTarget> targets = new ArrayList<>(2);
+    scope.parts().forEach(part -> targets.add(part.target(hasFewMotifs())));
     for (Pattern pattern : patterns) {
-      Optional<SeedPlan> plan = SeedPlanner.plan(pattern.probe(), stride, layout.suffixEntries());
-      plan.ifPresent(seeds::add);
-      double nanos = plan.map(SeedPlan::costNanos).orElse(Double.POSITIVE_INFINITY);
+      double nanos = 0;
+      for (SeekTarget target : targets) {
+        Optional<SeedPlan> plan = SeedPlanner.plan(pattern.probe(), target);
+        plan.ifPresent(seeds::add);
+        nanos += plan.isEmpty() ? Double.POSITIVE_INFINITY : plan.get().costNanos();
+        chanceCandidates += plan.isEmpty() ? 0 : plan.get().candidates();
+      }
       seekNanos += nanos;
       if (nanos > seekLimit) {
         scanned.set(pattern.motif());
@@ -73,8 +114,21 @@ final class SearchPlan {
     }
   }
 
+  private double scopeShare() {
+    return (1 + scope.bases()) / (1 + sections.whole().bases());
+  }
+
+  private boolean hasFewMotifs() {
+    return source.getMotifsCount() <= FEW_MOTIFS;
+  }
+
   boolean seeks() {
     return scanned.isEmpty();
+  }
+
+  /** The track whose own sections are sought, or {@code Sections.NO_TRACK}. */
+  String track() {
+    return scope.track();
   }
 
   /** The motifs in one list, or in two if some are best sought and others scanned. */
@@ -96,27 +150,73 @@ final class SearchPlan {
     return scanNanos;
   }
 
+  /** Of a local seek that finds as many as the seek in the suffix ranges may. */
+  double localNanos() {
+    return localReadsNanos() + LOCAL_CANDIDATE_NANOS * maxCandidates() / scopeShare();
+  }
+
+  /** Each run is sought on its own. Infinite if there are none, or no seeds for them. */
+  private double localReadsNanos() {
+    List<Part> parts = sections.whole().parts();
+    double runs = (double) sections.localRuns() / Math.max(1, parts.size());
+    double nanos = runs == 0 ? Double.POSITIVE_INFINITY : 0;
+    for (Part part : runs == 0 ? List.<Part>of() : parts) {
+      var target =
+          new SeekTarget(part.stride(), part.slack(), (long) (part.entries() / runs), false);
+      for (Pattern pattern : patterns) {
+        Optional<SeedPlan> plan = SeedPlanner.plan(pattern.probe(), target);
+        nanos += runs * plan.map(SeedPlan::costNanos).orElse(Double.POSITIVE_INFINITY);
+      }
+    }
+    return nanos;
+  }
+
+  /** Whether the suffix ranges are worth asking: not if chance alone gives too many candidates. */
+  boolean asksSuffixRanges() {
+    return seeks()
+        && (search == Search.SEEK
+            || (search == Search.AUTO && chanceCandidates <= maxCandidates()));
+  }
+
+  /** Whether motifs with too many candidates go to the local suffixes, and not to a scan. */
+  boolean seeksLocally() {
+    return seeks()
+        && sections.localRuns() > 0
+        && (search == Search.LOCAL || (hasFewMotifs() && localNanos() < scanNanos));
+  }
+
   /**
-   * Where a scan becomes cheaper. No estimate knows which motifs are repeats, so the seek itself
-   * finds out, and stops here.
+   * Where another way becomes better. No estimate knows which motifs are repeats, so the seek
+   * itself finds out, and stops here.
    */
   int maxCandidates() {
-    return search == Search.SEEK
-        ? MAX_CANDIDATES
-        : (int) Math.min(MAX_CANDIDATES, scanNanos / CANDIDATE_NANOS);
+    if (search == Search.SEEK) {
+      return MAX_CANDIDATES;
+    }
+    double most = Math.min(MAX_CANDIDATES, scanNanos / CANDIDATE_NANOS);
+    if (sections.localRuns() > 0) {
+      int ofRepeat = scopeShare() < NARROW_SHARE ? MAX_NARROW_CANDIDATES : MAX_REPEAT_CANDIDATES;
+      most = Math.min(most, ofRepeat + (double) CANDIDATES_A_MOTIF * source.getMotifsCount());
+    }
+    return (int) most;
   }
 
   /** The look-ups, each sent to the suffix ranges that its keys meet. */
   RangeWork seek() {
-    Layout.Index index = layout.suffixes();
-    var lookups = new LongArrayList[index.routes().size()];
-    for (int i = 0; i < patterns.size(); i++) {
-      seeds.get(i).lookups(patterns.get(i).probe(), i, lookup -> route(lookup, index, lookups));
-    }
     List<NeededRange> needs = new ArrayList<>();
-    for (int range = 0; range < lookups.length; range++) {
-      if (lookups[range] != null) {
-        needs.add(NeededRange.of(index.routes().get(range), LongBytes.pack(lookups[range])));
+    int parts = scope.parts().size();
+    for (int part = 0; part < parts; part++) {
+      Layout.Index index = scope.parts().get(part).index();
+      var lookups = new LongArrayList[index.routes().size()];
+      for (int i = 0; i < patterns.size(); i++) {
+        seeds
+            .get(i * parts + part)
+            .lookups(patterns.get(i).probe(), i, lookup -> route(lookup, index, lookups));
+      }
+      for (int range = 0; range < lookups.length; range++) {
+        if (lookups[range] != null) {
+          needs.add(NeededRange.of(index.routes().get(range), LongBytes.pack(lookups[range])));
+        }
       }
     }
     // Replies wait here before they are counted, so each range gets a share of the limit.

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.StoredFile;
+import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.SuffixRange;
 
 /** One set of a range's files, ready to read. Thread-safe. */
@@ -13,6 +14,7 @@ final class OpenRange {
   private final Supplier<BinRange> bins;
   private final Supplier<BinRange> sweptBins;
   private final Supplier<SuffixRange> suffixes;
+  private final Supplier<LocalSuffixes> localSuffixes;
 
   OpenRange(List<StoredFile> files) {
     this.files = files;
@@ -21,6 +23,7 @@ final class OpenRange {
         Suppliers.memoize(
             () -> BinRange.open(files.stream().map(StoredFile::readingAhead).toList()));
     this.suffixes = Suppliers.memoize(() -> SuffixRange.open(files));
+    this.localSuffixes = Suppliers.memoize(() -> new LocalSuffixes(files));
   }
 
   List<StoredFile> files() {
@@ -34,6 +37,10 @@ final class OpenRange {
 
   SuffixRange suffixes() {
     return suffixes.get();
+  }
+
+  LocalSuffixes localSuffixes() {
+    return localSuffixes.get();
   }
 
   /** Whether the files are still as they were opened, so that what was read from them holds. */

@@ -1,22 +1,18 @@
 package org.seqshard.query.shard;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.dna.Probe;
+import org.seqshard.index.suffix.Found;
 import org.seqshard.wire.SeekWork;
 import org.seqshard.wire.ShardReply;
 
 /** Runs one request's look-ups in suffix ranges. Thread-safe. */
 final class Seeker {
-  private static final class Overflow extends RuntimeException {
-    private static final long serialVersionUID = 1;
-  }
-
   private final Probe[] probes;
   private final long maxCandidates;
   private final Cancellation cancellation;
@@ -31,39 +27,28 @@ final class Seeker {
   }
 
   void seek(List<Target> targets) {
-    var candidates = new LongArrayList();
+    var candidates = new Found(maxCandidates);
     try {
       for (int i = 0; i < targets.size() && !overflow; i++) {
         Target target = targets.get(i);
+        long[] lookups = LongBytes.unpack(target.read().getItems());
         target
             .range()
             .suffixes()
-            .seek(
-                LongBytes.unpack(target.read().getItems()),
-                pattern -> probes[pattern],
-                cancellation,
-                candidate -> {
-                  if (candidates.size() == maxCandidates) {
-                    throw new Overflow();
-                  }
-                  if (candidates.size() == candidates.buffer.length) {
-                    WorkMemory.take((long) candidates.size() * Long.BYTES);
-                  }
-                  candidates.add(candidate);
-                });
+            .seek(lookups, pattern -> probes[pattern], cancellation, candidates);
       }
-      keep(candidates);
-    } catch (Overflow tooMany) {
+      keep(candidates.distinct());
+    } catch (Found.Overflow tooMany) {
       overflow = true;
     }
   }
 
-  private synchronized void keep(LongArrayList candidates) {
-    if (found.size() + candidates.size() > maxCandidates) {
-      throw new Overflow();
+  private synchronized void keep(long[] candidates) {
+    overflow |= found.size() + candidates.length > maxCandidates;
+    if (!overflow) {
+      takeForReply.accept(3L * candidates.length * Long.BYTES);
+      found.add(candidates);
     }
-    takeForReply.accept(2L * candidates.size() * Long.BYTES);
-    found.add(candidates.buffer, 0, candidates.size());
   }
 
   synchronized ShardReply.Builder answer() {
@@ -71,7 +56,7 @@ final class Seeker {
     if (overflow) {
       return reply.setOverflow(true);
     }
-    Arrays.sort(found.buffer, 0, found.size());
-    return reply.setCandidates(CandidateCodec.pack(found.buffer, 0, found.size()));
+    long[] distinct = Found.distinct(found);
+    return reply.setCandidates(CandidateCodec.pack(distinct, 0, distinct.length));
   }
 }

@@ -108,7 +108,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private static Search search(String way) {
     return Enums.getIfPresent(Search.class, way.toUpperCase(Locale.ROOT))
         .toJavaUtil()
-        .orElseThrow(() -> bad("search is auto, seek or scan, not \"" + way + "\"."));
+        .orElseThrow(() -> bad("search is auto, seek, local or scan, not \"" + way + "\"."));
   }
 
   /** No SQL starts with a brace, so the body tells its own form whatever its Content-Type. */

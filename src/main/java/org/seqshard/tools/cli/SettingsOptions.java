@@ -3,6 +3,7 @@ package org.seqshard.tools.cli;
 import java.util.List;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.wire.Settings;
 import picocli.CommandLine.Option;
 
@@ -38,18 +39,26 @@ final class SettingsOptions {
       description = "The suffix array holds every Nth position (${DEFAULT-VALUE}).")
   private int stride = 4;
 
+  @Option(
+      names = "--deep-at",
+      paramLabel = "N",
+      description = "Index by differences once N samples share the text (${DEFAULT-VALUE}).")
+  private int deepAt = Sections.USUAL_DEEP_AT;
+
   Settings settings() {
     require("--copies", copies, 1, 2);
     require("--range-bytes", rangeBytes, 1024, 1L << 40);
     require("--bin-radius", binRadius, 32, 1 << 17);
     require("--halo", halo, 0, 1 << 20);
     require("--stride", stride, 1, 6);
+    require("--deep-at", deepAt, 1, Integer.MAX_VALUE);
     return Settings.newBuilder()
         .setMinCopies(copies)
         .setRangeBytes(rangeBytes)
         .setBinRadius(binRadius)
         .setHalo(halo)
         .setStride(stride)
+        .setDeepAt(deepAt)
         .build();
   }
 
@@ -60,7 +69,8 @@ final class SettingsOptions {
         "--range-bytes=" + rangeBytes,
         "--bin-radius=" + binRadius,
         "--halo=" + halo,
-        "--stride=" + stride);
+        "--stride=" + stride,
+        "--deep-at=" + deepAt);
   }
 
   static void require(String option, long value, long least, long most) {

@@ -26,6 +26,7 @@ import org.seqshard.index.dna.Probe;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.Bound;
+import org.seqshard.wire.FileKind;
 
 class SuffixArrayTest {
   private static final int PATTERN = 2 * Candidate.MAX_MOTIFS - 1;
@@ -56,8 +57,11 @@ class SuffixArrayTest {
     for (int round = 0; round < 80; round++) {
       String motif = motif(random, pieces);
       int mismatches = random.nextInt(random.nextInt(6) == 0 ? 11 : 4);
-      Probe probe = Probe.of(Iupac.sets(motif), 0, motif.length(), mismatches);
-      var plan = SeedPlanner.plan(probe, stride, 1L << random.nextInt(36));
+      int slack = Math.min(mismatches, random.nextInt(2));
+      Probe probe = Probe.of(Iupac.sets(motif), 0, motif.length(), mismatches - slack);
+      var plan =
+          SeedPlanner.plan(
+              probe, new SeekTarget(stride, slack, 1L << random.nextInt(36), random.nextBoolean()));
       if (plan.isPresent()) {
         planned++;
         List<Long> found = seek(shards, plan.get(), probe);
@@ -87,7 +91,9 @@ class SuffixArrayTest {
     while (probes.size() < 1500) {
       String motif = motif(random, random.nextInt(10) == 0 ? pieces : pieces.subList(200, 201));
       Probe probe = Probe.of(Iupac.sets(motif), 0, motif.length(), random.nextInt(4));
-      var plan = SeedPlanner.plan(probe, stride, 40_000).filter(some -> some.costNanos() < 20_000);
+      var plan =
+          SeedPlanner.plan(probe, new SeekTarget(stride, 0, 40_000, false))
+              .filter(some -> some.costNanos() < 20_000);
       if (plan.isPresent()) {
         var own = LongStream.builder();
         plan.get().lookups(probe, probes.size(), own.andThen(lookups));
@@ -111,7 +117,7 @@ class SuffixArrayTest {
     int candidates = 0;
     for (int offset = 0; offset < 7 * motifs; offset += 7) {
       Probe probe = Probe.of(Iupac.sets(text.substring(offset, offset + 24)), 0, 24, 2);
-      SeedPlan plan = SeedPlanner.plan(probe, 4, 100_000).orElseThrow();
+      SeedPlan plan = SeedPlanner.plan(probe, new SeekTarget(4, 0, 100_000, true)).orElseThrow();
       List<Long> found = seek(shards, plan, probe);
       assertTrue(found.contains(Candidate.of(7, offset, PATTERN)));
       candidates += found.size();
@@ -149,7 +155,7 @@ class SuffixArrayTest {
   @Test
   void probeWithoutRoomForItsPartsHasNoPlan() {
     Probe probe = Probe.of(Iupac.sets("ACGTACGTACGT"), 0, 12, 3);
-    assertFalse(SeedPlanner.plan(probe, 4, 1 << 20).isPresent());
+    assertFalse(SeedPlanner.plan(probe, new SeekTarget(4, 0, 1 << 20, true)).isPresent());
   }
 
   /** Near copies of one ancestor, poly-A and random text, in families with extreme pointers. */
@@ -203,7 +209,7 @@ class SuffixArrayTest {
   }
 
   private StoredFile sort(List<Piece> pieces, int stride) {
-    try (var sorter = new SuffixSorter(stride, store, 1500)) {
+    try (var sorter = new SuffixSorter(stride, FileKind.STAGED_SUFFIXES, store, 1500)) {
       for (Piece piece : pieces) {
         long[] bases = new long[Bases.words(piece.text.length())];
         for (int i = 0; i < piece.text.length(); i++) {

@@ -1,0 +1,65 @@
+package org.seqshard.index.suffix;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.seqshard.common.Cancellation;
+import org.seqshard.index.dna.Pattern;
+import org.seqshard.index.dna.Probe;
+import org.seqshard.index.store.StoredFile;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.Section.Text;
+
+/**
+ * A deep cohort's bin range keeps the entries that point into it, so that it can find a repeat's
+ * candidates itself and none has to travel. Thread-safe.
+ */
+public final class LocalSuffixes {
+  public static final Map<Text, FileKind> KINDS =
+      Map.of(Text.PLAIN, FileKind.LOCAL_PLAIN, Text.VARIANT, FileKind.LOCAL_VARIANTS);
+
+  /** 8 MB. So many lie so close that a scan finds them sooner. */
+  private static final int MAX_CANDIDATES = 1 << 20;
+
+  private record Runs(SuffixRange range, SeekTarget target) {}
+
+  private final List<Runs> byText = new ArrayList<>();
+
+  /** Takes all of a bin range's files. */
+  public LocalSuffixes(List<StoredFile> files) {
+    for (Text text : List.of(Text.PLAIN, Text.VARIANT)) {
+      List<StoredFile> runs =
+          files.stream().filter(file -> file.ref().getKind() == KINDS.get(text)).toList();
+      if (!runs.isEmpty()) {
+        int stride = RunLayout.read(runs.getFirst()).stride();
+        long entries = runs.stream().mapToLong(SuffixRuns::entries).sum();
+        var target = new SeekTarget(stride, Sections.slack(text), entries, false);
+        byText.add(new Runs(SuffixRange.open(runs), target));
+      }
+    }
+  }
+
+  /** The ascending candidates, unless the range must be scanned. Every replica decides alike. */
+  public Optional<long[]> seek(List<Pattern> patterns, Cancellation cancellation) {
+    var found = new Found(MAX_CANDIDATES);
+    for (Runs runs : byText) {
+      var lookups = new LongArrayList();
+      for (int i = 0; i < patterns.size(); i++) {
+        Probe probe = patterns.get(i).probe();
+        Optional<SeedPlan> plan = SeedPlanner.plan(probe, runs.target);
+        if (plan.isEmpty()) {
+          return Optional.empty();
+        }
+        plan.get().lookups(probe, i, lookups::add);
+      }
+      try {
+        runs.range.seek(lookups.toArray(), i -> patterns.get(i).probe(), cancellation, found);
+      } catch (Found.Overflow tooMany) {
+        return Optional.empty();
+      }
+    }
+    return byText.isEmpty() ? Optional.empty() : Optional.of(found.distinct());
+  }
+}

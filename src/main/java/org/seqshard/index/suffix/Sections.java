@@ -1,0 +1,91 @@
+package org.seqshard.index.suffix;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.seqshard.wire.Coverage;
+import org.seqshard.wire.Section;
+import org.seqshard.wire.Section.Text;
+import org.seqshard.wire.Settings;
+
+/**
+ * Which {@link Section}s a suffix array has, and how each is written and sought. The measurements
+ * behind the constants are in journal/sections.md.
+ */
+public final class Sections {
+  /** What the whole text's sections have for a track. */
+  public static final String NO_TRACK = "";
+
+  /** Below this, entries for every variant are few, and spare seeks the extra mismatch. */
+  public static final int USUAL_DEEP_AT = 100;
+
+  /** The share of the text that all tracks with sections may touch between them. */
+  private static final double TRACKS_SHARE = 0.06;
+
+  /** A deep cohort's suffixes are a small part of its bytes, so it can afford the genes too. */
+  private static final double DEEP_TRACKS_SHARE = 0.6;
+
+  /** A track that has sections counts as this much of itself, so that they do not come and go. */
+  private static final double KEPT_DISCOUNT = 0.75;
+
+  private static final int MAX_TRACKS = 4;
+
+  private Sections() {}
+
+  public static boolean areDeep(Collection<Section> sections) {
+    return sections.contains(of(NO_TRACK, Text.PLAIN));
+  }
+
+  /** The sections that together find every match in a track. */
+  public static List<Section> of(String track, boolean deep) {
+    return deep
+        ? List.of(of(track, Text.PLAIN), of(track, Text.VARIANT))
+        : List.of(of(track, Text.ALL));
+  }
+
+  private static Section of(String track, Text text) {
+    return Section.newBuilder().setTrack(track).setText(text).build();
+  }
+
+  /** The mismatches that a seek allows beyond the query's. */
+  public static int slack(Text text) {
+    return text == Text.PLAIN ? 1 : 0;
+  }
+
+  /**
+   * At the usual stride, slack would triple a seek's cost, and leave no room for a guide's seeds.
+   */
+  public static int stride(Text text, int usualStride) {
+    return text == Text.PLAIN ? Math.ceilDiv(usualStride, 2) : usualStride;
+  }
+
+  /** The sections to have after a build, given those before it and all the bases after it. */
+  public static List<Section> choose(
+      Collection<Section> before, Coverage coverage, long sampleBases, Settings settings) {
+    long deepAt = settings.getDeepAt() == 0 ? USUAL_DEEP_AT : settings.getDeepAt();
+    long dictionary = Math.max(1, coverage.getDictionary());
+    boolean deep = areDeep(before) || sampleBases / deepAt >= dictionary;
+    List<Map.Entry<String, Double>> shares = new ArrayList<>();
+    coverage
+        .getTracksMap()
+        .forEach(
+            (track, bases) -> {
+              double weight = before.containsAll(of(track, deep)) ? KEPT_DISCOUNT : 1;
+              shares.add(Map.entry(track, weight * bases / dictionary));
+            });
+    shares.sort(
+        Map.Entry.<String, Double>comparingByValue()
+            .thenComparing(Map.Entry::getKey, Comparator.naturalOrder()));
+    List<Section> chosen = new ArrayList<>(of(NO_TRACK, deep));
+    double room = deep ? DEEP_TRACKS_SHARE : TRACKS_SHARE;
+    for (var share : shares.subList(0, Math.min(MAX_TRACKS, shares.size()))) {
+      room -= share.getValue();
+      if (room >= 0) {
+        chosen.addAll(of(share.getKey(), deep));
+      }
+    }
+    return chosen;
+  }
+}
