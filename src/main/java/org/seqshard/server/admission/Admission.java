@@ -105,7 +105,11 @@ public final class Admission {
   }
 
   Lane lane(Weight weight) {
-    return lanes.get(weight.ordinal());
+    return switch (weight) {
+      case LIGHT -> lanes.getFirst();
+      case COSTLY -> lanes.get(1);
+      case HEAVY -> lanes.getLast();
+    };
   }
 
   long nanos() {
