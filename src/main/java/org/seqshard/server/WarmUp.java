@@ -11,6 +11,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -32,7 +33,6 @@ import org.slf4j.LoggerFactory;
 record WarmUp(Catalog catalog, Engines engines, Sql sql) {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final Duration LONGEST = Duration.ofSeconds(2);
-  private static final Duration LONGEST_TO_CONNECT = Duration.ofSeconds(5);
   private static final int CENSUSES = 400;
   private static final int USUAL_LENGTH = 24;
   private static final int USUAL_MISMATCHES = 2;
@@ -40,7 +40,7 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
   void run() {
     if (!catalog.current().dataset().samples().isEmpty()) {
       // Or the first census of a repeat would wait for a handshake with every node of a copy.
-      engines.gateway().meetReplicas(catalog.current(), LONGEST_TO_CONNECT);
+      engines.gateway().meetReplicas(catalog.current(), Timing.CALL);
     }
     var cancellation = new Cancellation();
     CompletableFuture.delayedExecutor(LONGEST.toMillis(), TimeUnit.MILLISECONDS)

@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.MemoryCatalog;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.JoinNode;
@@ -53,7 +54,7 @@ final class SimulatedCluster {
     names.forEach(name -> serving.add(start(name)));
     all.forEach(this::route);
     all.forEach(SimulatedNode::pretendToBeWarm);
-    world.runFor(6 * SECOND + 2 * ranges * 100 * MILLI);
+    world.runFor(6 * SECOND + 2L * ranges * Timing.HANDSHAKE_GAP);
     world.atRandom(COMMIT_GAP, this::commit);
   }
 

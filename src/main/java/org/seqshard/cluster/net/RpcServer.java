@@ -1,5 +1,6 @@
 package org.seqshard.cluster.net;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.BindableService;
@@ -19,7 +20,6 @@ public final class RpcServer implements AutoCloseable {
   /** An error's details travel as metadata. */
   static final int MAX_METADATA_BYTES = 1 << 20;
 
-  private static final int KEEP_ALIVE_SECONDS = 60;
   private static final int STOP_SECONDS = 5;
 
   private final Server server;
@@ -38,7 +38,7 @@ public final class RpcServer implements AutoCloseable {
             .directExecutor()
             .maxInboundMessageSize(MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_METADATA_BYTES)
-            .keepAliveTime(KEEP_ALIVE_SECONDS, SECONDS)
+            .keepAliveTime(2 * Timing.KEEP_ALIVE, NANOSECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .intercept(new Protocol());

@@ -1,8 +1,10 @@
 package org.seqshard.cluster.net;
 
+import java.time.Duration;
+
 /**
- * How long a node waits for other nodes, and what it concludes, in nanoseconds. The short waits
- * follow the {@link UsualDelay}; their bounds are here. The journal's peers-health.md has the
+ * How long a node waits for other nodes, and what it concludes. Numbers are nanoseconds. The short
+ * waits follow the {@link UsualDelay}; their bounds are here. The journal's peers-health.md has the
  * measurements.
  */
 public final class Timing {
@@ -33,7 +35,7 @@ public final class Timing {
   public static final long RETRY_GAP = 100 * MILLI;
 
   /** The gap grows to this while a node stays away, so that its return draws no crowd. */
-  static final long LONGEST_RETRY_GAP = 4 * SECOND;
+  public static final long LONGEST_RETRY_GAP = 4 * SECOND;
 
   /** A node that work waits for is pinged once it has been quiet this long, at the latest. */
   public static final long LONGEST_QUIET = 500 * MILLI;
@@ -72,6 +74,24 @@ public final class Timing {
 
   /** Or while some replicas are yet to be tried, as handshakes are limited. */
   public static final long LOST_IF_UNREACHED = 20 * SECOND;
+
+  /**
+   * A node that the voters have missed this long loses its vote and its ranges. A restart is
+   * shorter.
+   */
+  public static final Duration LOST = Duration.ofSeconds(20);
+
+  /** The deadline of a call that is answered from memory, and asked again or done without. */
+  public static final Duration BRIEF_CALL = Duration.ofSeconds(2);
+
+  /** Of one that may wait for a sync or an election. */
+  public static final Duration CALL = Duration.ofSeconds(5);
+
+  /** Of one that may need a handshake, or code that has never run. */
+  public static final Duration COLD_CALL = Duration.ofNanos(HANDSHAKE);
+
+  /** Of one that may carry the whole catalog, or outlast several elections. */
+  public static final Duration LONG_CALL = Duration.ofSeconds(30);
 
   private Timing() {}
 }

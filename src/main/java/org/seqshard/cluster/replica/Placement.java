@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
 
@@ -28,7 +29,7 @@ import org.seqshard.wire.Range;
  */
 public final class Placement {
   /** A node that is down for this long has its replicas made again elsewhere. */
-  public static final Duration LOST_AFTER = Duration.ofSeconds(20);
+  public static final Duration LOST_AFTER = Timing.LOST;
 
   private static final int NODES_FOR_THREE_COPIES = 5;
 

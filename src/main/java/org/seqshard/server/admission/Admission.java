@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -38,10 +37,11 @@ public final class Admission {
 
   private static final int COSTLY_IN_CLUSTER = 48;
 
-  /** A node gets several times faster over its first queries. */
-  public static final int COLD_QUERIES = 2_000;
+  /** A node gets several times faster over its first queries. The index's few loops come first. */
+  public static final int COLD_QUERIES = 10_000;
 
   private final List<Lane> lanes;
+  private final HeavyShare heavyShare;
   private final IntSupplier nodes;
   private final LongSupplier clock;
   private final AtomicLong lastId = new AtomicLong();
@@ -56,25 +56,43 @@ public final class Admission {
 
   /** For a node of so many cores, in a cluster of so many nodes. */
   public Admission(int cores, IntSupplier nodes, LongSupplier nanoClock) {
-    this(nodes, nanoClock, warm -> lanes(cores, nodes, warm, nanoClock));
+    this(cores, nodes, nanoClock, asked -> lanes(cores, nodes, asked, nanoClock));
   }
 
   Admission(
-      IntSupplier nodes, LongSupplier nanoClock, Function<BooleanSupplier, List<Lane>> lanes) {
+      int cores,
+      IntSupplier nodes,
+      LongSupplier nanoClock,
+      Function<LongSupplier, List<Lane>> lanes) {
     this.nodes = nodes;
     this.clock = nanoClock;
-    this.lanes = lanes.apply(() -> lastId.get() > COLD_QUERIES);
+    this.lanes = lanes.apply(lastId::get);
+    this.heavyShare = new HeavyShare(cores, nanoClock.getAsLong());
   }
 
   private static List<Lane> lanes(
-      int cores, IntSupplier nodes, BooleanSupplier warm, LongSupplier clock) {
+      int cores, IntSupplier nodes, LongSupplier asked, LongSupplier clock) {
     // A costly query keeps much of the cluster busy, so a few of them do so for all gateways.
     IntSupplier costlyTaken = () -> Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt());
     return List.of(
         new Lane(
-            LIGHT, new Lane.Control(4 * cores, ofMillis(40), ofMillis(30), () -> 16, warm), clock),
+            LIGHT,
+            new Lane.Control(
+                4 * cores,
+                ofMillis(40),
+                ofMillis(30),
+                () -> 16,
+                () -> asked.getAsLong() > COLD_QUERIES),
+            clock),
         new Lane(
-            COSTLY, new Lane.Control(1, ofMillis(200), ofMillis(200), costlyTaken, warm), clock),
+            COSTLY,
+            new Lane.Control(
+                1,
+                ofMillis(200),
+                ofMillis(200),
+                costlyTaken,
+                () -> asked.getAsLong() > COLD_QUERIES / 5),
+            clock),
         new Lane(HEAVY, Lane.Control.NONE, clock));
   }
 
@@ -110,6 +128,10 @@ public final class Admission {
       case COSTLY -> lanes.get(1);
       case HEAVY -> lanes.getLast();
     };
+  }
+
+  HeavyShare heavyShare() {
+    return heavyShare;
   }
 
   long nanos() {

@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.admission.Admission;
@@ -20,7 +21,6 @@ import org.seqshard.wire.QueryCancellation;
 
 /** Tells other nodes what this one is doing, and asks them. */
 public final class Activities extends ActivityGrpc.ActivityImplBase {
-  private static final int DEADLINE_SECONDS = 2;
 
   private final Catalog catalog;
   private final Peers peers;
@@ -47,7 +47,8 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   }
 
   private ActivityGrpc.ActivityStub at(String node) {
-    return ActivityGrpc.newStub(peers.channel(node)).withDeadlineAfter(DEADLINE_SECONDS, SECONDS);
+    return ActivityGrpc.newStub(peers.channel(node))
+        .withDeadlineAfter(Timing.BRIEF_CALL.toSeconds(), SECONDS);
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.seqshard.cluster.catalog.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import org.seqshard.cluster.net.Timing;
 
 /**
  * Paces the tries of one wait. Pauses and timeouts grow with the time waited so far: at fixed ones,
@@ -10,8 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class Backoff {
   private static final long LEAST_PAUSE_MILLIS = 30;
-  private static final long LONGEST_PAUSE_MILLIS = 4_000;
-  private static final Duration LEAST_TIMEOUT = Duration.ofSeconds(2);
 
   private final long beganNanos = System.nanoTime();
 
@@ -24,11 +23,11 @@ final class Backoff {
   }
 
   Duration timeout() {
-    return LEAST_TIMEOUT.plus(waited());
+    return Timing.BRIEF_CALL.plus(waited());
   }
 
   void pause() {
-    long longest = Math.min(waited().toMillis() / 5, LONGEST_PAUSE_MILLIS);
+    long longest = Math.min(waited().toMillis() / 5, Timing.LONGEST_RETRY_GAP / Timing.MILLI);
     long millis = LEAST_PAUSE_MILLIS + ThreadLocalRandom.current().nextLong(longest + 1);
     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(millis));
   }

@@ -26,6 +26,7 @@ import org.seqshard.cluster.catalog.voters.Roster;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.catalog.voters.VoterService;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
@@ -39,10 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class ClusterCatalog implements Catalog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCatalog.class);
 
-  /** Longer than a restart, so that one does not move the vote. */
-  private static final Duration VOTER_LOST_AFTER = Duration.ofSeconds(20);
-
-  private static final Duration SETTLE_PATIENCE = Duration.ofSeconds(30);
   private static final Duration REPORT_EVERY = Duration.ofSeconds(15);
   private static final Duration SEED_WAIT = Duration.ofMillis(200);
   private static final Duration CHORE_INTERVAL = Duration.ofSeconds(1);
@@ -69,7 +66,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   /** The predicate says whether the node's disk has the file of this name. */
   public ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile) {
-    this(config, peers, hasFile, VOTER_LOST_AFTER);
+    this(config, peers, hasFile, Timing.LOST);
   }
 
   ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile, Duration lostAfter) {
@@ -140,7 +137,8 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     var settling = new Backoff();
     await(
         "for the voters",
-        () -> watch.pins().isReady() && (canBearAFault(index) || settling.isPast(SETTLE_PATIENCE)));
+        () ->
+            watch.pins().isReady() && (canBearAFault(index) || settling.isPast(Timing.LONG_CALL)));
   }
 
   private boolean hasState() {

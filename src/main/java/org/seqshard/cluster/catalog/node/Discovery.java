@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.UserRecord;
 
@@ -21,8 +22,6 @@ final class Discovery {
 
   /** With no seed to ask, such a call is the only sign, and must come even from a busy cluster. */
   private static final Duration LISTEN_WITHOUT_SEEDS = Duration.ofSeconds(6);
-
-  private static final Duration SEED_TIMEOUT = Duration.ofSeconds(5);
 
   private final NodeConfig config;
   private final History history;
@@ -56,7 +55,7 @@ final class Discovery {
     history.reach(1).completeOnTimeout(false, listen.toMillis(), MILLISECONDS).join();
     CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
         .thenApply(_ -> true)
-        .completeOnTimeout(false, SEED_TIMEOUT.toMillis(), MILLISECONDS)
+        .completeOnTimeout(false, Timing.CALL.toMillis(), MILLISECONDS)
         .join();
     if (history.known().isPresent() || follower.hasHeardOfState()) {
       return Optional.empty();

@@ -1,6 +1,5 @@
 package org.seqshard.cluster.catalog.node;
 
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.RpcErrors;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.ChangesReply;
 import org.seqshard.wire.ChangesRequest;
@@ -20,7 +20,6 @@ import org.seqshard.wire.ChangesRequest;
  * while its fetch is under way, and gains nothing by being asked again. Never blocks.
  */
 final class Follower {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final String name;
   private final History history;
@@ -100,7 +99,7 @@ final class Follower {
         ChangesRequest.newBuilder().setCluster(history.cluster()).setAfter(after).setWanted(wanted);
     var stub =
         CatalogPeerGrpc.newStub(network.channel(node))
-            .withDeadline(network.deadline(TIMEOUT.toNanos()));
+            .withDeadline(network.deadline(Timing.LONG_CALL.toNanos()));
     var ended =
         Calls.<ChangesReply>ask(node, reply -> stub.changes(request.build(), reply))
             .thenAcceptAsync(changes -> learn(node, after, changes), applier)

@@ -15,6 +15,7 @@ import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogPeerGrpc;
@@ -27,9 +28,6 @@ import org.seqshard.wire.Receipt;
 
 /** Gets a command to the leader, wherever that is, and its result into this node's state. */
 final class Submitter {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final Duration PATIENCE_BEFORE_SENDING = Duration.ofSeconds(5);
-  private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration PROMPT_EVERY = Duration.ofMillis(50);
   private static final long SLOWEST_BYTES_PER_MILLI = 1_000;
 
@@ -58,7 +56,7 @@ final class Submitter {
     }
     try {
       // Once the command is sent, a node without a majority can only say that it does not know.
-      awaitShown(0, PATIENCE_BEFORE_SENDING);
+      awaitShown(0, Timing.CALL);
     } catch (SeqshardException e) {
       return new Outcome.Refused(e.code(), e.getMessage());
     }
@@ -68,7 +66,7 @@ final class Submitter {
         return new Outcome.Refused(
             ErrorCode.valueOf(receipt.getRefusalCode()), receipt.getRefusal());
       }
-      awaitShown(receipt.getEpoch(), PATIENCE);
+      awaitShown(receipt.getEpoch(), Timing.LONG_CALL);
       return new Outcome.Done(receipt.getIndex(), receipt.getVersion());
     } catch (SeqshardException e) {
       return new Outcome.Unknown(
@@ -115,7 +113,7 @@ final class Submitter {
           trouble = e.getMessage();
         }
       }
-      if (isOver(backoff, PATIENCE)) {
+      if (isOver(backoff, Timing.LONG_CALL)) {
         throw new SeqshardException(
             ErrorCode.NO_QUORUM, "The catalog has no leader within reach. " + trouble);
       }
@@ -140,7 +138,7 @@ final class Submitter {
   /** One try with another node's command, whose result that node will fetch from this one. */
   CompletableFuture<Receipt> forward(Command command) {
     String leader = watch.hearing().leader().orElse(history.current().voters().getFirst());
-    return askVoter(leader, command, PATIENCE)
+    return askVoter(leader, command, Timing.LONG_CALL)
         .thenApply(
             receipt -> {
               follower.heard(leader, receipt.getIndex());
@@ -159,7 +157,7 @@ final class Submitter {
     List<String> helpers = member ? watch.relays(state) : follower.lastSource().stream().toList();
     var request = JoinRequest.newBuilder().setCluster(history.cluster()).setJoin(join).build();
     for (String helper : helpers) {
-      var stub = CatalogPeerGrpc.newStub(peers.channel(helper)).withDeadlineAfter(JOIN_TIMEOUT);
+      var stub = CatalogPeerGrpc.newStub(peers.channel(helper)).withDeadlineAfter(Timing.LOST);
       try {
         fetched(helper, Calls.ask(helper, reply -> stub.join(request, reply)));
         return true;
@@ -194,7 +192,7 @@ final class Submitter {
   void awaitIndex(long index, Runnable prompt) {
     var backoff = new Backoff();
     while (history.index() < index) {
-      if (isOver(backoff, PATIENCE)) {
+      if (isOver(backoff, Timing.LONG_CALL)) {
         throw new SeqshardException(
             ErrorCode.NO_QUORUM, "This node cannot fetch the catalog. " + follower.lastFailure());
       }

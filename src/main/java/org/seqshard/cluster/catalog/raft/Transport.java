@@ -31,13 +31,13 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.CatalogVoterGrpc;
 import org.seqshard.wire.RaftCall;
 
 /** Carries Ratis's messages on the node's own port, behind the same secret and TLS as all else. */
 final class Transport implements RaftServerRpc, ServerFactory {
   private static final String PEERS = "seqshard.peers";
-  private static final long TIMEOUT_MILLIS = 5_000;
   private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
 
   private final Peers peers;
@@ -115,7 +115,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
   private ByteBuffer send(RaftRpcRequestProto envelope, RaftCall.Builder draft) throws IOException {
     String seat = envelope.getReplyId().toStringUtf8();
     RaftCall call = draft.setSeat(seat).build();
-    long millis = TIMEOUT_MILLIS + call.getSerializedSize() / SLOWEST_BYTES_PER_MILLI;
+    long millis = Timing.CALL.toMillis() + call.getSerializedSize() / SLOWEST_BYTES_PER_MILLI;
     try {
       var stub = CatalogVoterGrpc.newBlockingStub(peers.channel(Seat.record(seat).getNode()));
       return view(stub.withDeadlineAfter(millis, MILLISECONDS).raft(call).getReply());

@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.raft.SeatFolders;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.LedgerImage;
 import org.seqshard.wire.NewGroup;
@@ -30,8 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Regrouping {
   private static final Logger LOG = LoggerFactory.getLogger(Regrouping.class);
-  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration STUCK_AFTER = Duration.ofSeconds(6);
 
@@ -80,8 +79,7 @@ public final class Regrouping {
       return;
     }
     Map<String, Standing> standings =
-        Poll.of(
-            peers, voters, SURVEY_TIMEOUT, (stub, reply) -> stub.survey(request(known, 0), reply));
+        Poll.of(peers, voters, Timing.CALL, (stub, reply) -> stub.survey(request(known, 0), reply));
     if (standings.values().stream().anyMatch(Standing::getLed)) {
       hopefulNanos = System.nanoTime();
       return;
@@ -119,7 +117,7 @@ public final class Regrouping {
     next.add(name);
     LedgerImage best;
     do {
-      Duration timeout = withoutLost ? STUCK_AFTER : STEP_TIMEOUT;
+      Duration timeout = withoutLost ? STUCK_AFTER : Timing.LONG_CALL;
       frozen.putAll(Poll.of(peers, next, timeout, (stub, reply) -> stub.freeze(group, reply)));
       asked.addAll(next);
       if (!frozen.containsKey(name) || (!withoutLost && frozen.size() < asked.size())) {
@@ -141,7 +139,8 @@ public final class Regrouping {
     var formed =
         NewGroup.newBuilder().setGeneration(generation).addAllSeats(seats).setLedger(best).build();
     Map<String, SeatRecord> taken =
-        Poll.of(peers, frozen.keySet(), STEP_TIMEOUT, (stub, reply) -> stub.regroup(formed, reply));
+        Poll.of(
+            peers, frozen.keySet(), Timing.LONG_CALL, (stub, reply) -> stub.regroup(formed, reply));
     LOG.info(
         "The catalog resumes at version {} with voters {}.",
         best.getCatalog().getHead().getVersion(),

@@ -20,6 +20,7 @@ import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.SeatRecord;
@@ -33,13 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Roster {
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-  private static final Duration INVITE_TIMEOUT = Duration.ofSeconds(2);
-
-  /** A recruit must first start Ratis, perhaps in a JVM that is itself just starting. */
-  private static final Duration RECRUIT_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration REST = Duration.ofSeconds(2);
-  private static final int CHANGE_SECONDS = 30;
   private static final int RECRUITING_ROUNDS = 3;
 
   /**
@@ -81,7 +77,7 @@ public final class Roster {
     if (calm && System.nanoTime() - settledNanos < REST.toNanos()) {
       return;
     }
-    Map<String, SeatRecord> answers = invite(leader, state, state.voters(), INVITE_TIMEOUT);
+    Map<String, SeatRecord> answers = invite(leader, state, state.voters(), Timing.BRIEF_CALL);
     silentSinceNanos.keySet().retainAll(state.voters());
     state.voters().forEach(voter -> silentSinceNanos.putIfAbsent(voter, System.nanoTime()));
     Set<SeatRecord> members = Set.copyOf(leader.members());
@@ -196,7 +192,7 @@ public final class Roster {
         .limit(RECRUITING_ROUNDS)
         .flatMap(
             round ->
-                round.stream().filter(invite(leader, state, round, RECRUIT_TIMEOUT)::containsKey))
+                round.stream().filter(invite(leader, state, round, Timing.COLD_CALL)::containsKey))
         .findFirst();
   }
 
@@ -220,7 +216,7 @@ public final class Roster {
   }
 
   private static <T> T await(CompletableFuture<T> change) {
-    return change.orTimeout(CHANGE_SECONDS, TimeUnit.SECONDS).join();
+    return change.orTimeout(Timing.LONG_CALL.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   private static Set<String> without(List<String> voters, String leaving) {
