@@ -105,7 +105,7 @@ final class ShardRequests {
                 if (answer.getReply().getSpentNanos() > 0) {
                   return;
                 }
-                answers.add(answer);
+                answers.add(answer.toBuilder().clearBusyNanos().build());
                 if (answer.getEnd()) {
                   ended.complete(answers);
                 } else {
