@@ -58,10 +58,16 @@ public final class GroupTotals {
   public static RowSource sum(
       RowSource partials, int keyColumns, int measures, MemoryBudget budget) {
     MemoryBudget.Account account = budget.new Account();
-    var totals =
-        new GroupTotals(keyColumns, measures, account.holdAfresh(partials, "GROUP BY")::add);
+    GroupTotals totals;
     try (partials) {
-      for (RowBatch batch = partials.next(); batch != null; batch = partials.next()) {
+      RowBatch first = partials.next();
+      RowBatch second = first == null ? null : partials.next();
+      if (first == null || (second == null && keyColumns == 1 && ascends(first))) {
+        return RowSource.of(first == null ? List.of() : List.of(first));
+      }
+      totals = new GroupTotals(keyColumns, measures, account.holdAfresh(partials, "GROUP BY")::add);
+      totals.add(first);
+      for (RowBatch batch = second; batch != null; batch = partials.next()) {
         totals.add(batch);
       }
     } catch (RuntimeException | Error e) {
@@ -80,6 +86,20 @@ public final class GroupTotals {
         account.close();
       }
     };
+  }
+
+  /**
+   * Whether the first column's numbers rise from row to row, as in one shard's counts by sample.
+   */
+  private static boolean ascends(RowBatch batch) {
+    if (!(batch.columns().getFirst() instanceof Column.Longs(long[] keys))) {
+      return false;
+    }
+    boolean ascends = batch.rows() > 0;
+    for (int row = 1; row < batch.rows(); row++) {
+      ascends &= keys[row - 1] < keys[row];
+    }
+    return ascends;
   }
 
   public void add(RowBatch batch) {

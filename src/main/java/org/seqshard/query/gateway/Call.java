@@ -20,6 +20,9 @@ final class Call {
 
   record Ended(Call call, @Nullable SeqshardException error) implements Event {}
 
+  /** A light call to the gateway's own node, put off until the others are on their way. */
+  record Due(Call call, ShardRequest request) implements Event {}
+
   private final NodeLink node;
   private final List<NeededRange> needs;
   private final boolean relayed;
@@ -54,7 +57,19 @@ final class Call {
     workNanos = work.getRangeNanos() * needs.size();
     // Only a light call says how busy its node is; a heavy one's estimate is too rough.
     timed = !relayed && workNanos <= ShardService.HEAVY_NANOS && !errand.streams();
-    number = pipe.start(this, request.build());
+    if (timed && node.isOwn()) {
+      events.add(new Due(this, request.build()));
+    } else {
+      number = pipe.start(this, request.build());
+    }
+  }
+
+  void startOwn(ShardRequest request) {
+    List<ShardAnswer> answers = node.readAtOnce(request);
+    answers.forEach(this::answered);
+    if (answers.isEmpty()) {
+      number = pipe.start(this, request);
+    }
   }
 
   /** Lets the node send one more batch of rows. Until then it waits, which is the back-pressure. */

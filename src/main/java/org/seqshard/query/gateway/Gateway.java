@@ -160,6 +160,9 @@ public final class Gateway {
         node,
         _ ->
             new NodeLink(
-                node, shared, () -> catalog.isUp(node), node.equals(self) ? ownShard::read : null));
+                node,
+                shared,
+                () -> catalog.isUp(node),
+                node.equals(self) ? new OwnShard(ownShard) : null));
   }
 }

@@ -1,5 +1,6 @@
 package org.seqshard.query.gateway;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -7,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Peer;
 import org.seqshard.wire.RelayGrpc;
+import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardGrpc;
+import org.seqshard.wire.ShardRequest;
 
 /**
  * This gateway's streams to one node. What they show goes to the node's {@link Peer}. Thread-safe.
@@ -48,6 +51,11 @@ final class NodeLink implements Peer.Line {
 
   boolean isOwn() {
     return ownShard != null;
+  }
+
+  /** See {@link Pipe.Opener#readAtOnce}. */
+  List<ShardAnswer> readAtOnce(ShardRequest request) {
+    return ownShard == null ? List.of() : ownShard.readAtOnce(request);
   }
 
   synchronized Pipe shardPipe() {

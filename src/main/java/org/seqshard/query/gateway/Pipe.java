@@ -18,7 +18,12 @@ import org.seqshard.wire.ShardRequest;
  */
 final class Pipe {
   /** Starts a stream: takes the sink for answers, and returns the sink for asks. */
-  interface Opener extends Function<StreamObserver<ShardAnswer>, StreamObserver<ShardAsk>> {}
+  interface Opener extends Function<StreamObserver<ShardAnswer>, StreamObserver<ShardAsk>> {
+    /** A short call's answers, worked out on this thread. None if it must go by the stream. */
+    default List<ShardAnswer> readAtOnce(ShardRequest request) {
+      return List.of();
+    }
+  }
 
   private final NodeLink node;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();

@@ -122,6 +122,7 @@ final class Scatter implements AutoCloseable {
           }
           lookUnlessStalled(now);
         }
+        case Call.Due(Call call, ShardRequest request) -> call.startOwn(request);
         case Call.Ended ended -> ended(ended.call(), ended.error());
         case Call.Replied(Call call, ShardReply reply) -> {
           if (errand.streams() && reply.hasRows()) {

@@ -34,7 +34,8 @@ public final class Conversation implements StreamObserver<ShardAsk> {
     if (ask.hasRequest()) {
       rumours.hear(ask.getRumoursList());
       var replies =
-          new Replies(ask.getCall(), answer -> send(answer.addAllRumours(rumours.tell()).build()));
+          new Replies(
+              ask.getCall(), answer -> send(answer.addAllRumours(rumours.tell()).build()), false);
       open.put(ask.getCall(), replies);
       handler.accept(ask.getRequest(), replies);
       return;

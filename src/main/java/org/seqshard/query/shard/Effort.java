@@ -7,7 +7,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
 
 /**
  * The CPU time that one call has taken, measured at its checks for cancellation. Past {@link
@@ -30,15 +32,18 @@ final class Effort {
   private static final AtomicLong ARRIVALS = new AtomicLong();
   private static final ScopedValue<Stint> STINT = ScopedValue.newInstance();
 
-  private final HeavyLane lane;
+  private final @Nullable HeavyLane lane;
   private final Cancellation cancellation;
   private final LongConsumer report;
   private long spentNanos;
   private long reportedNanos;
   private long arrival;
 
-  /** The consumer is told the nanoseconds of each long stretch. It may throw. */
-  Effort(HeavyLane lane, Cancellation cancellation, LongConsumer report) {
+  /**
+   * @param lane without one, a call that turns out heavy is cancelled
+   * @param report is told the nanoseconds of each long stretch, and may throw
+   */
+  Effort(@Nullable HeavyLane lane, Cancellation cancellation, LongConsumer report) {
     this.lane = lane;
     this.cancellation = cancellation;
     this.report = report;
@@ -87,7 +92,10 @@ final class Effort {
     return level == 0 ? 0 : level << ARRIVAL_BITS | arrival;
   }
 
-  /** One thread's share. The CPU clock is dear, so a short one never reads it. */
+  /**
+   * One thread's share. The CPU clock is dear, so a short one never reads it. A virtual thread has
+   * none, and counts its looks.
+   */
   private final class Stint {
     private long nextLookNanos = System.nanoTime() + LOOK_NANOS;
     private long cpuNanos = -1;
@@ -100,7 +108,9 @@ final class Effort {
       long cpu = THREADS.getCurrentThreadCpuTime();
       long rank = spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos);
       cpuNanos = cpu;
-      if (rank > 0 && (!hasTurn || lane.hasWaiterBefore(rank))) {
+      if (rank > 0 && lane == null) {
+        cancellation.cancel(ErrorCode.CANCELLED, "The call is too heavy for this thread.");
+      } else if (rank > 0 && lane != null && (!hasTurn || lane.hasWaiterBefore(rank))) {
         leave();
         hasTurn = lane.enter(rank, cancellation);
       }
@@ -108,7 +118,7 @@ final class Effort {
     }
 
     void leave() {
-      if (hasTurn) {
+      if (hasTurn && lane != null) {
         hasTurn = false;
         lane.leave();
       }

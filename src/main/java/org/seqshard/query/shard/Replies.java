@@ -26,11 +26,18 @@ public final class Replies {
   private final Consumer<ShardAnswer.Builder> out;
   private final Cancellation cancellation = new Cancellation();
   private final Semaphore room = new Semaphore(WINDOW);
+  private final boolean onBorrowedThread;
   private long busyNanos;
 
-  Replies(long call, Consumer<ShardAnswer.Builder> out) {
+  Replies(long call, Consumer<ShardAnswer.Builder> out, boolean onBorrowedThread) {
+    this.onBorrowedThread = onBorrowedThread;
     this.call = call;
     this.out = out;
+  }
+
+  /** Whether the work runs on its query's own thread, and so must stay light. */
+  boolean onBorrowedThread() {
+    return onBorrowedThread;
   }
 
   public Cancellation cancellation() {

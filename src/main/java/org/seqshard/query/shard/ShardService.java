@@ -3,6 +3,7 @@ package org.seqshard.query.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.stub.StreamObserver;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -48,6 +49,10 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   /** Other long calls keep theirs while they wait for a turn, and may take another third. */
   private final Semaphore longCalls = new Semaphore(MAX_REQUESTS / 3);
 
+  /** A query whose own thread waits for a hung disk cannot ask another replica. So few may. */
+  private final Semaphore borrowedThreads =
+      new Semaphore(Math.max(4, Runtime.getRuntime().availableProcessors()));
+
   private final OpenRanges ranges;
   private final Rumours rumours;
   private final MemoryBudget memory;
@@ -89,6 +94,24 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
         answers,
         rumours,
         (request, replies) -> replies.serve(threads, () -> read(request, replies)));
+  }
+
+  /**
+   * Does a light request that streams no rows on the caller's thread, which saves two wake-ups.
+   * Gives no answers if it turns out heavy, or if too many such reads are under way.
+   */
+  public List<ShardAnswer> readAtOnce(ShardRequest request) {
+    if (!borrowedThreads.tryAcquire()) {
+      return List.of();
+    }
+    try {
+      List<ShardAnswer> answers = new ArrayList<>(1);
+      var replies = new Replies(0, answer -> answers.add(answer.build()), true);
+      replies.serve(Runnable::run, () -> read(request, replies));
+      return replies.cancellation().isCancelled() ? List.of() : answers;
+    } finally {
+      borrowedThreads.release();
+    }
   }
 
   private ShardReply read(ShardRequest request, Replies replies) {
@@ -148,7 +171,8 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           isLong.set(true);
           replies.spent(nanos);
         };
-    var effort = new Effort(heavyLane, replies.cancellation(), report);
+    var effort =
+        new Effort(replies.onBorrowedThread() ? null : heavyLane, replies.cancellation(), report);
     int cores = Math.clamp(heavyLane.freeTurns(), 1, targets.size());
     try {
       return answer(request, targets, replies, effort);
