@@ -1,23 +1,23 @@
 package org.seqshard.tools.bench;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.primitives.Ints;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.seqshard.common.InParallel;
 import org.seqshard.tools.synth.Cohort;
 
 /**
- * Checks the answers of a run. As each arrives, it must name only selected samples, each once.
- * After the run, its counts for some drawn samples must equal those found in their text.
+ * Checks the answers of a run. As each arrives, it must name only selected samples, each once. Its
+ * {@link Counts} for some drawn samples are kept.
  */
 final class AnswerCheck {
-  private static final String HEADER = "sample\thits\n";
+  private static final byte[] HEADER = "sample\thits\n".getBytes(US_ASCII);
   private static final int MOST_SAMPLES = 1 << 21;
   private static final int TAGS_KNOWN = 1 << 31;
+  private static final int DRAWN = 1 << 30;
 
   private final Cohort cohort;
   private final int[] drawn;
@@ -33,31 +33,41 @@ final class AnswerCheck {
   AnswerCheck(Cohort cohort, List<Integer> drawn) {
     this.cohort = cohort;
     this.drawn = Ints.toArray(drawn);
+    drawn.forEach(sample -> tagsBySample[sample] = bits(cohort.tags(sample)) | DRAWN);
   }
 
   /** Returns the number of rows, or -1 if the answer cannot be right. Thread-safe. */
-  int take(Census census, String tsv, boolean keep) {
-    if (!tsv.startsWith(HEADER) || !tsv.endsWith("\n")) {
+  int take(Census census, byte[] tsv, boolean keep) {
+    if (tsv.length < HEADER.length
+        || !Arrays.equals(tsv, 0, HEADER.length, HEADER, 0, HEADER.length)
+        || tsv[tsv.length - 1] != '\n') {
       return -1;
     }
     int tags = bits(census.tags());
     int[] counts = new int[drawn.length];
     var seen = new BitSet();
-    for (int line = HEADER.length(); line < tsv.length(); ) {
-      int end = tsv.indexOf('\n', line);
-      int tab = tsv.indexOf('\t', line, end);
-      int sample = tab - line > 5 && tsv.charAt(line) == 'S' ? digits(tsv, line + 1, tab) : -1;
-      if (sample < 0 || sample >= MOST_SAMPLES || seen.get(sample) || !hasTags(sample, tags)) {
+    for (int line = HEADER.length; line < tsv.length; ) {
+      if (tsv[line] != 'S') {
         return -1;
       }
-      int hits = digits(tsv, tab + 1, end);
-      if (hits <= 0) {
+      long name = digits(tsv, line + 1);
+      int tab = (int) (name >> Integer.SIZE);
+      int sample = (int) name;
+      if (tsv[tab] != '\t'
+          || tab - line <= 5
+          || sample >= MOST_SAMPLES
+          || seen.get(sample)
+          || !hasTags(sample, tags)) {
+        return -1;
+      }
+      long count = digits(tsv, tab + 1);
+      int end = (int) (count >> Integer.SIZE);
+      if (tsv[end] != '\n' || (int) count == 0) {
         return -1;
       }
       seen.set(sample);
-      int place = Ints.indexOf(drawn, sample);
-      if (place >= 0) {
-        counts[place] = hits;
+      if ((tagsBySample[sample] & DRAWN) != 0) {
+        counts[Ints.indexOf(drawn, sample)] = (int) count;
       }
       line = end + 1;
     }
@@ -69,13 +79,17 @@ final class AnswerCheck {
     return seen.cardinality();
   }
 
-  /** The number that the text has there, or -1. */
-  private static int digits(String text, int from, int to) {
-    try {
-      return Integer.parseInt(text, from, to, 10);
-    } catch (NumberFormatException _) {
-      return -1;
+  /**
+   * Reads up to nine digits. The high half of the result is where they end, and the low their
+   * value.
+   */
+  private static long digits(byte[] text, int from) {
+    int value = 0;
+    int at = from;
+    for (; at < from + 9 && text[at] >= '0' && text[at] <= '9'; at++) {
+      value = 10 * value + text[at] - '0';
     }
+    return (long) at << Integer.SIZE | value;
   }
 
   private static int bits(List<String> tags) {
@@ -93,50 +107,20 @@ final class AnswerCheck {
     return (tagsBySample[sample] & tags) == tags;
   }
 
-  /** Called once the run has ended. */
-  Verdict compare() {
-    List<Verdict> parts =
-        InParallel.map(
-            IntStream.range(0, drawn.length).boxed().toList(),
-            Runtime.getRuntime().availableProcessors(),
-            this::compare);
-    return new Verdict(
-        kept.size(),
-        parts.stream().mapToLong(Verdict::counts).sum(),
-        parts.stream().mapToLong(Verdict::nonZero).sum(),
-        parts.stream().flatMap(part -> part.wrong().stream()).toList());
-  }
-
-  private Verdict compare(int place) {
-    int sample = drawn[place];
-    List<Kept> selecting =
-        kept.stream().filter(answer -> hasTags(sample, bits(answer.census.tags()))).toList();
-    List<String> wrong = new ArrayList<>();
-    for (String track : List.of(Cohort.PROMOTER, Cohort.GENE)) {
-      List<Kept> answers = selecting.stream().filter(a -> a.census.track().equals(track)).toList();
-      int[] right = count(sample, track, answers.stream().map(a -> a.census.motif()).toList());
-      for (int i = 0; i < right.length; i++) {
-        Kept answer = answers.get(i);
-        if (answer.countsOfDrawn[place] != right[i]) {
-          wrong.add(
-              "%s has %d hits, not %d, for %s"
-                  .formatted(
-                      Cohort.name(sample),
-                      right[i],
-                      answer.countsOfDrawn[place],
-                      answer.census.sql()));
+  /** Those of the drawn samples in the kept answers that select them, once the run has ended. */
+  Counts counts() {
+    List<Counts.Count> counts = new ArrayList<>();
+    for (Kept answer : kept) {
+      Census census = answer.census;
+      int tags = bits(census.tags());
+      for (int place = 0; place < drawn.length; place++) {
+        if (hasTags(drawn[place], tags)) {
+          counts.add(
+              new Counts.Count(
+                  drawn[place], census.track(), census.motif(), answer.countsOfDrawn[place]));
         }
       }
     }
-    long nonZero = selecting.stream().filter(answer -> answer.countsOfDrawn[place] > 0).count();
-    return new Verdict(selecting.size(), selecting.size(), nonZero, wrong);
-  }
-
-  private int[] count(int sample, String track, List<String> motifs) {
-    try {
-      return CensusCounter.count(cohort.sample(sample), track, motifs);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return new Counts(counts);
   }
 }

@@ -97,6 +97,13 @@ final class CensusCounter implements FastaSink {
 
   @Override
   public void letters(byte[] letters, int from, int to) {
+    boolean nearsNext =
+        nextRegion < regions.size() && regions.get(nextRegion).start() < position + to - from;
+    if (position >= farthestEnd && !nearsNext) {
+      position += to - from;
+      cleanBases = 0;
+      return;
+    }
     for (int i = from; i < to; i++) {
       // Bits 1 and 2 of A, C, G and T in either case count 0, 1, 3, 2.
       int bits = (letters[i] >> 1) & 3;

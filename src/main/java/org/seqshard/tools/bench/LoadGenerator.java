@@ -1,5 +1,6 @@
 package org.seqshard.tools.bench;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,11 +33,13 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration LATEST_SENDING = GIVE_UP.dividedBy(2);
 
   private static final Duration THREAD_START = Duration.ofMillis(500);
+  private static final int BATCH_SAMPLES = 200;
   private static final int HANDSHAKES_AT_ONCE = 64;
   private static final int MOST_KEPT_ANSWERS = 500_000;
   private static final int CENSUSES_THAT_GUIDE_THE_DRAW = 100;
 
   private final Schedule schedule;
+  private final Cohort cohort;
   private final Traffic traffic;
   private final AnswerCheck check;
   private final NodeHealth health;
@@ -52,11 +55,12 @@ public final class LoadGenerator implements AutoCloseable {
   /** Learns which samples the cluster has, and connects. The clock starts as this returns. */
   public LoadGenerator(Client client, Cohort cohort, Schedule schedule) throws IOException {
     this.schedule = schedule;
+    this.cohort = cohort;
     List<Integer> loaded = loadedSamples(client, cohort);
     traffic = new Traffic(cohort, loaded.size(), schedule.seed());
     allRequests = schedule.requests();
     keptOneIn = Math.ceilDiv(allRequests / schedule.share().generators() + 1, MOST_KEPT_ANSWERS);
-    check = new AnswerCheck(cohort, draw(cohort, loaded));
+    check = new AnswerCheck(cohort, draw(loaded));
     health = new NodeHealth(client.credentials(), schedule.patience());
     Schedule.Share share = schedule.share();
     for (int own = 0; share.number(own) < schedule.connections(); own++) {
@@ -104,17 +108,25 @@ public final class LoadGenerator implements AutoCloseable {
     return loaded;
   }
 
-  /** Draws among the samples that some kept answer is about. Nothing would check the others. */
-  private List<Integer> draw(Cohort cohort, List<Integer> loaded) {
+  /**
+   * Draws among the samples that some kept answer is about, as nothing would check the others: from
+   * the last batch, from the first, and then from all.
+   */
+  private List<Integer> draw(List<Integer> loaded) {
     List<List<String>> selections =
         LongStream.range(0, CENSUSES_THAT_GUIDE_THE_DRAW)
             .map(kept -> schedule.share().number(kept * keptOneIn))
             .filter(number -> number < allRequests)
             .mapToObj(number -> traffic.census(number).tags())
             .toList();
+    int last = loaded.getLast();
     Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
-    return loaded.stream()
-        .filter(sample -> selections.stream().anyMatch(cohort.tags(sample)::containsAll))
+    loaded.removeIf(sample -> selections.stream().noneMatch(cohort.tags(sample)::containsAll));
+    return Streams.concat(
+            loaded.stream().filter(sample -> sample > last - BATCH_SAMPLES).limit(1),
+            loaded.stream().filter(sample -> sample < BATCH_SAMPLES).limit(1),
+            loaded.stream())
+        .distinct()
         .limit(schedule.checkedSamples())
         .toList();
   }
@@ -165,7 +177,7 @@ public final class LoadGenerator implements AutoCloseable {
     if (reply != null) {
       newestVersion.accumulateAndGet(reply.version(), Math::max);
       boolean keep = number / schedule.share().generators() % keptOneIn == 0;
-      rows = check.take(census, reply.body(), keep);
+      rows = check.take(census, reply.bytes(), keep);
       if (rows < 0 || reply.version() < leastVersion) {
         error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";
         impossible.add(error + " at version " + reply.version() + " for " + sql);
@@ -183,20 +195,22 @@ public final class LoadGenerator implements AutoCloseable {
         error);
   }
 
-  /**
-   * Compares the run's answers with the text of the drawn samples, on all cores. A check that was
-   * asked for and had nothing to compare fails.
-   */
+  /** Whether every answer, the warm-up's too, named only selected samples at a fit version. */
+  public boolean sawNothingImpossible() {
+    return impossible.isEmpty();
+  }
+
+  /** What the run's answers say of the drawn samples. */
+  public Counts counts() {
+    return check.counts();
+  }
+
+  /** Compares those with the samples' text, unless none was to be drawn. */
   public Verdict verify() {
-    Verdict counts = check.compare();
-    List<String> wrong = new ArrayList<>(impossible);
-    wrong.addAll(counts.wrong());
-    if (schedule.checkedSamples() > 0 && counts.counts() == 0 && wrong.isEmpty()) {
-      throw new SeqshardException(
-          ErrorCode.UNAVAILABLE,
-          "Nothing was checked, because no census that selects a drawn sample was answered.");
+    if (schedule.checkedSamples() == 0 || !impossible.isEmpty()) {
+      return new Verdict(0, 0, List.copyOf(impossible));
     }
-    return new Verdict(counts.answers(), counts.counts(), counts.nonZero(), wrong);
+    return counts().compare(cohort);
   }
 
   @Override

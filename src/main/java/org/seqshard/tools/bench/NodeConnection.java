@@ -48,7 +48,12 @@ public final class NodeConnection implements AutoCloseable {
   private boolean proved;
 
   /** A whole reply. The version is 0 unless it answers a query. */
-  public record Reply(int status, long version, String body) {}
+  @SuppressWarnings("ArrayRecordComponent") // Replies are never compared.
+  public record Reply(int status, long version, byte[] bytes) {
+    public String body() {
+      return new String(bytes, UTF_8);
+    }
+  }
 
   public NodeConnection(URI node, Credentials credentials, Duration patience) throws IOException {
     this(node, credentials, patience, patience);
@@ -126,7 +131,7 @@ public final class NodeConnection implements AutoCloseable {
       if (reply.status != 200) {
         return Optional.of(reply);
       }
-      challenge.check(reply.body.getBytes(UTF_8));
+      challenge.check(reply.bytes);
       proved = true;
     }
     return Optional.empty();
@@ -149,7 +154,7 @@ public final class NodeConnection implements AutoCloseable {
       return new Reply(
           response.getCode(),
           version == null ? 0 : Long.parseLong(version.getValue()),
-          new String(EntityUtils.toByteArray(response.getEntity()), UTF_8));
+          EntityUtils.toByteArray(response.getEntity()));
     } catch (HttpException garbled) {
       throw new IOException(garbled);
     }

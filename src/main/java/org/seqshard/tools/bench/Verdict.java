@@ -9,4 +9,4 @@ import java.util.List;
  * @param nonZero those of them with hits
  * @param wrong a sentence for each count that differs
  */
-public record Verdict(int answers, long counts, long nonZero, List<String> wrong) {}
+public record Verdict(long counts, long nonZero, List<String> wrong) {}

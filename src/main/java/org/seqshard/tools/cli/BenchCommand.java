@@ -25,7 +25,6 @@ import org.seqshard.tools.bench.LoadGenerator;
 import org.seqshard.tools.bench.Report;
 import org.seqshard.tools.bench.Request;
 import org.seqshard.tools.bench.Schedule;
-import org.seqshard.tools.bench.Verdict;
 import org.seqshard.tools.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,10 +33,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Send censuses to a synthetic cohort at a fixed rate, and check the answers.",
-    subcommands = {BenchReportCommand.class, BenchCostsCommand.class, BenchPeersCommand.class})
+    subcommands = {
+      BenchReportCommand.class,
+      BenchCheckCommand.class,
+      BenchCostsCommand.class,
+      BenchPeersCommand.class
+    })
 final class BenchCommand implements Callable<Integer> {
-  private static final int WRONG_ANSWERS_SHOWN = 5;
-
   @Option(
       names = "--rate",
       paramLabel = "N",
@@ -92,6 +94,12 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--log", paramLabel = "FILE", description = "Write a line for each request.")
   private @Nullable Path logFile;
 
+  @Option(
+      names = "--counts",
+      paramLabel = "FILE",
+      description = "Save the drawn samples' counts for bench check, instead of comparing them.")
+  private @Nullable Path countsFile;
+
   @Mixin private final CohortOptions cohortOptions = new CohortOptions();
   @Mixin private final Connection connection = new Connection();
 
@@ -120,7 +128,13 @@ final class BenchCommand implements Callable<Integer> {
         throw new IOException("cannot write " + logFile);
       }
       boolean allAnswered = BenchReportCommand.print(reports);
-      boolean allRight = print(generator.verify());
+      if (countsFile != null) {
+        generator.counts().write(countsFile);
+      }
+      boolean allRight =
+          countsFile != null
+              ? generator.sawNothingImpossible()
+              : BenchCheckCommand.print(generator.verify());
       return allAnswered && allRight ? ExitCode.OK : ExitCode.FAILED;
     }
   }
@@ -159,13 +173,5 @@ final class BenchCommand implements Callable<Integer> {
     long now = Instant.now().getEpochSecond();
     start.ifPresent(time -> SettingsOptions.require("--start", time, now, now + 86_400));
     return new Schedule.Share(generator - 1, generators, start.map(Instant::ofEpochSecond));
-  }
-
-  private static boolean print(Verdict verdict) {
-    System.err.printf(
-        "Checked %d answers: %d counts of drawn samples, %d of them above zero, %d wrong.%n",
-        verdict.answers(), verdict.counts(), verdict.nonZero(), verdict.wrong().size());
-    verdict.wrong().stream().limit(WRONG_ANSWERS_SHOWN).forEach(System.err::println);
-    return verdict.wrong().isEmpty();
   }
 }

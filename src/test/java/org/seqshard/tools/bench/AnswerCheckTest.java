@@ -1,15 +1,18 @@
 package org.seqshard.tools.bench;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Locus;
@@ -50,20 +53,23 @@ class AnswerCheckTest {
   }
 
   @Test
-  void wrongAnswersAreCaught() {
+  void wrongAnswersAreCaught(@TempDir Path folder) throws IOException {
     var cohort = new Cohort(CohortSpec.related(1, 100_000));
     String motif = new Motifs(cohort, 1).singleCopyIn(Cohort.GENE, new SplittableRandom(1));
     var census = new Census(Census.Kind.FRESH, motif, Cohort.GENE, List.of("trial"));
     var check = new AnswerCheck(cohort, List.of(0));
 
-    assertEquals(-1, check.take(census, "", true));
-    assertEquals(-1, check.take(census, "sample\thits\nS00000\t1\nS00000\t1\n", true));
-    assertEquals(-1, check.take(census, "sample\thits\nS00001\t1\n", true));
-    assertEquals(1, check.take(census, "sample\thits\nS00000\t1\n", true));
-    assertEquals(new Verdict(1, 1, 1, List.of()), check.compare());
+    assertEquals(-1, check.take(census, "".getBytes(US_ASCII), true));
+    assertEquals(
+        -1, check.take(census, "sample\thits\nS00000\t1\nS00000\t1\n".getBytes(US_ASCII), true));
+    assertEquals(-1, check.take(census, "sample\thits\nS00001\t1\n".getBytes(US_ASCII), true));
+    assertEquals(1, check.take(census, "sample\thits\nS00000\t1\n".getBytes(US_ASCII), true));
+    assertEquals(new Verdict(1, 1, List.of()), check.counts().compare(cohort));
 
-    assertEquals(0, check.take(census, "sample\thits\n", true));
-    assertEquals(1, check.take(census, "sample\thits\nS00000\t2\n", true));
-    assertEquals(2, check.compare().wrong().size());
+    assertEquals(0, check.take(census, "sample\thits\n".getBytes(US_ASCII), true));
+    assertEquals(1, check.take(census, "sample\thits\nS00000\t2\n".getBytes(US_ASCII), true));
+    Path saved = folder.resolve("counts");
+    check.counts().write(saved);
+    assertEquals(2, Counts.read(List.of(saved)).compare(cohort).wrong().size());
   }
 }
