@@ -1,6 +1,7 @@
 package org.seqshard.tools.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -80,7 +81,9 @@ class CallerTest {
               node(503, "{\"error\":{\"code\":\"UNAVAILABLE\"}}"),
               node(200, "rows"));
 
-      assertEquals(new NodeConnection.Reply(200, 7, "rows"), outcome.reply());
+      var reply = requireNonNull(outcome.reply());
+      assertEquals(
+          List.of(200, 7L, "rows"), List.of(reply.status(), reply.version(), reply.body()));
     }
   }
 
