@@ -90,7 +90,9 @@ public class FamiliesPerLocus {
 
   static Guide asking(LandmarkTable own, Guide keeper) {
     return (landmarks, proposed) ->
-        own.homes(landmarks, own.knows(landmarks) ? proposed : keeper.homes(landmarks, proposed));
+        own.homes(
+            landmarks,
+            own.unknown(landmarks).length == 0 ? proposed : keeper.homes(landmarks, proposed));
   }
 
   static List<BinText> bins(Cohort cohort, int sample, Guide guide) {

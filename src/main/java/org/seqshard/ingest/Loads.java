@@ -28,7 +28,6 @@ import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.index.bins.GenomeStager.Form;
-import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BinBuilder;
 import org.seqshard.ingest.build.BuildProgress;
@@ -92,7 +91,7 @@ public final class Loads implements AutoCloseable {
     var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
-    var guide = new SharedGuide(catalog, calls, new LandmarkTable());
+    var guide = new SharedGuide(catalog, calls);
     var seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
     this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch);
     this.builds = new BuildRunner(catalog, calls);
@@ -104,7 +103,7 @@ public final class Loads implements AutoCloseable {
     Runnable forgetStaged =
         () -> {
           uploads.discardAll();
-          guide.own().forget();
+          guide.forget();
         };
     var sweeper = new Sweeper(catalog, store, forgetStaged);
     this.service =

@@ -23,16 +23,22 @@ public final class EightLetters {
     return (letters >>> 1 ^ letters >>> 2) & CODE_BITS;
   }
 
-  /** How far each code's letter comes after A, where the fourth base is T or U. */
-  public static long pastA(long codes, int fourthBase) {
-    long low = codes & EACH_BYTE;
-    long high = codes >>> 1 & EACH_BYTE;
-    long toFourth = (long) fourthBase - 'A' - ('C' - 'A') - ('G' - 'A');
-    return low * ('C' - 'A') + high * ('G' - 'A') + (low & high) * toFourth;
+  /**
+   * Zero in each byte that is A, C, G or this fourth base, in the fourth base's case.
+   *
+   * @param fourthBase T, t, U or u
+   */
+  public static long others(long letters, int fourthBase) {
+    // The second and third bits tell the bases apart, and only the fourth differs in any other.
+    int first = 'A' | (fourthBase & 0x20);
+    long isFourth = letters >>> 2 & ~letters >>> 1 & EACH_BYTE;
+    return (letters & ~(6 * EACH_BYTE))
+        ^ first * EACH_BYTE
+        ^ isFourth * ((fourthBase ^ first) & ~6);
   }
 
   /** Whether all are A, C, G or T, in either case. */
   static boolean areBases(long letters) {
-    return (letters & ~(0x20 * EACH_BYTE)) == 'A' * EACH_BYTE + pastA(codes(letters), 'T');
+    return others(letters & ~(0x20 * EACH_BYTE), 'T') == 0;
   }
 }

@@ -85,39 +85,23 @@ public final class FastaReader {
     return new Refusal("this is not FASTA, which starts with a header line such as \">chr1\".");
   }
 
-  /** Passes on the letters up to the next header, closing the gaps between lines in the buffer. */
+  /** Passes on the letters up to the next header. */
   private long readLetters() throws IOException {
     byte[] buffer = lines.buffer;
     long length = 0;
     boolean atLineStart = true;
     while (lines.fill()) {
-      int from = lines.position;
-      int to = from;
-      while (true) {
-        int end = endOfLetters(buffer, lines.position, lines.limit);
-        int run = end - lines.position;
-        System.arraycopy(buffer, lines.position, buffer, to, run);
-        to += run;
-        atLineStart &= run == 0;
-        lines.position = end;
-        // The buffer's last byte waits until the letters are out: a CR there refills the buffer.
-        if (end >= lines.limit - 1 || !Lines.isLineEnd(buffer[end])) {
-          break;
-        }
-        lines.endLine();
-        atLineStart = true;
-      }
-      if (to > from) {
-        sink.letters(buffer, from, to);
-        length += to - from;
-      }
+      int run = sink.takeLetters(buffer, lines.position, lines.limit) - lines.position;
+      length += run;
+      atLineStart &= run == 0;
+      lines.position += run;
       if (lines.position < lines.limit) {
         byte other = buffer[lines.position];
-        if (other == '>' && atLineStart) {
-          break;
-        } else if (Lines.isLineEnd(other)) {
+        if (Lines.isLineEnd(other)) {
           lines.endLine();
           atLineStart = true;
+        } else if (other == '>' && atLineStart) {
+          break;
         } else if (other == ' ' || other == '\t') {
           lines.position++;
         } else {
@@ -128,7 +112,11 @@ public final class FastaReader {
     return length;
   }
 
-  private static int endOfLetters(byte[] buffer, int from, int limit) {
+  public static boolean isLetter(byte any) {
+    return IS_LETTER[any & 0xff];
+  }
+
+  static int endOfLetters(byte[] buffer, int from, int limit) {
     int plain = from;
     while (plain + Long.BYTES <= limit && EightLetters.areBases(EightLetters.at(buffer, plain))) {
       plain += Long.BYTES;

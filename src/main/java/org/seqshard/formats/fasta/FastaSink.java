@@ -31,5 +31,17 @@ public interface FastaSink {
    */
   void letters(byte[] letters, int from, int to) throws IOException;
 
+  /**
+   * Takes the letters from an index on, and returns the index of the first byte that is none, or
+   * the limit. A sink that has to look at each letter anyway can spare the reader that work.
+   */
+  default int takeLetters(byte[] text, int from, int limit) throws IOException {
+    int end = FastaReader.endOfLetters(text, from, limit);
+    if (end > from) {
+      letters(text, from, end);
+    }
+    return end;
+  }
+
   void endContig() throws IOException;
 }

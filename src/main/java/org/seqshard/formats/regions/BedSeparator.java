@@ -36,7 +36,11 @@ enum BedSeparator {
   }
 
   private List<String> cells(String row) {
-    return Fields.split(splitter, row, "columns").stream().map(BedSeparator::unquoted).toList();
+    List<String> cells = Fields.split(splitter, row, "columns");
+    if (row.indexOf('"') >= 0) {
+      cells.replaceAll(BedSeparator::unquoted);
+    }
+    return cells;
   }
 
   private boolean placesPositions(String row) {

@@ -77,6 +77,9 @@ final class Fields {
 
   /** Null if the text is not a finite decimal number. */
   static @Nullable Double number(String text) {
+    if (text.length() <= MOST_DIGITS && isDigits(text)) {
+      return (double) Long.parseLong(text);
+    }
     // Java's own syntax would take "3d" and "1f" for numbers.
     boolean endsAsNumber = !text.isEmpty() && text.charAt(text.length() - 1) <= '9';
     Double number = endsAsNumber ? Doubles.tryParse(text) : null;

@@ -62,12 +62,31 @@ public final class Lines {
     if (!fill()) {
       return null;
     }
-    var line = new ByteArrayOutputStream(128);
+    int start = position;
+    skipToLineEnd();
+    if (position < limit) {
+      String whole = new String(buffer, start, position - start, UTF_8);
+      endLine();
+      holdsEndedLine = true;
+      return whole;
+    }
+    position = start;
+    return nextAcrossBuffers();
+  }
+
+  private void skipToLineEnd() {
+    int at = position;
+    while (at < limit && !isLineEnd(buffer[at])) {
+      at++;
+    }
+    position = at;
+  }
+
+  private String nextAcrossBuffers() throws IOException {
+    var line = new ByteArrayOutputStream();
     while (fill()) {
       int from = position;
-      while (position < limit && !isLineEnd(buffer[position])) {
-        position++;
-      }
+      skipToLineEnd();
       line.write(buffer, from, position - from);
       if (line.size() > LONGEST_LINE_BYTES) {
         throw new Refusal("the line is longer than the limit of 16 MiB.");

@@ -1,7 +1,6 @@
 package org.seqshard.index.bins;
 
 import static org.seqshard.formats.fasta.EightLetters.CODE_BITS;
-import static org.seqshard.formats.fasta.EightLetters.EACH_BYTE;
 import static org.seqshard.index.bins.Spelling.LOWER_CASE;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -57,34 +56,46 @@ final class GenomePacker implements FastaSink {
 
   @Override
   public void letters(byte[] letters, int from, int to) {
-    for (int at = from; at < to; at++) {
-      at = packWhileStyleHolds(letters, at, to);
-      if (at < to) {
-        pack(letters[at]);
+    var _ = takeLetters(letters, from, to);
+  }
+
+  @Override
+  public int takeLetters(byte[] text, int from, int limit) {
+    int at = from;
+    while (true) {
+      at = inGap ? skipGap(text, at, limit) : packWhileStyleHolds(text, at, limit);
+      if (at == limit || !FastaReader.isLetter(text[at])) {
+        return at;
       }
+      pack(text[at++]);
     }
   }
 
-  /** Returns where it stopped, which may be early near the end of the array. */
-  private int packWhileStyleHolds(byte[] letters, int from, int to) {
-    long kept = inGap ? 0 : CODE_BITS;
-    long zeros = EACH_BYTE * (inGap ? style : 'A' | (style & LOWER_CASE));
+  private int skipGap(byte[] text, int from, int limit) {
     int at = from;
-    for (; at < to && at + Bases.WINDOW <= letters.length; at += Bases.WINDOW) {
+    while (at < limit && text[at] == style) {
+      at++;
+    }
+    for (int left = at - from; left > 0; left -= Bases.WINDOW) {
+      append(0, Math.min(left, Bases.WINDOW));
+    }
+    return at;
+  }
+
+  /** Returns where it stopped, which may be early near the limit. */
+  private int packWhileStyleHolds(byte[] text, int from, int limit) {
+    int at = from;
+    for (; at + Bases.WINDOW <= limit; at += Bases.WINDOW) {
       long packed = 0;
-      int count = Math.min(Bases.WINDOW, to - at);
       for (int i = 0; i < Bases.WINDOW; i += Long.BYTES) {
-        long eight = EightLetters.at(letters, at + i);
-        long codes = EightLetters.codes(eight) & kept;
-        long wrong = eight ^ (zeros + EightLetters.pastA(codes, fourthBase));
-        packed = packed << (2 * Long.BYTES) | Long.compress(codes, CODE_BITS);
-        if (wrong != 0) {
-          count = Math.min(count, i + Long.numberOfLeadingZeros(wrong) / Byte.SIZE);
+        long eight = EightLetters.at(text, at + i);
+        packed |= Long.compress(EightLetters.codes(eight), CODE_BITS) << (48 - 2 * i);
+        long others = EightLetters.others(eight, style);
+        if (others != 0) {
+          int count = i + (Long.numberOfLeadingZeros(others) >>> 3);
+          append(packed & ~(-1L >>> (2 * count)), count);
+          return at + count;
         }
-      }
-      if (count < Bases.WINDOW) {
-        append(packed & ~(-1L >>> (2 * count)), count);
-        return at + count;
       }
       append(packed, Bases.WINDOW);
     }

@@ -1,7 +1,6 @@
 package org.seqshard.index.bins;
 
 import com.carrotsearch.hppc.IntIntHashMap;
-import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -35,13 +34,17 @@ public final class LandmarkTable implements Guide {
     return found;
   }
 
-  /** Whether these consecutive landmarks are all of known text or its variants. */
-  public synchronized boolean knows(int[] landmarks) {
-    return newText(lookUp(landmarks)).length == 0;
+  /** The indexes of those among these consecutive landmarks that are of text it does not know. */
+  public synchronized int[] unknown(int[] landmarks) {
+    return newText(lookUp(landmarks));
   }
 
-  private int[] lookUp(int[] landmarks) {
-    return Arrays.stream(landmarks).map(homes::get).toArray();
+  public synchronized int[] lookUp(int[] landmarks) {
+    int[] found = new int[landmarks.length];
+    for (int i = 0; i < found.length; i++) {
+      found[i] = homes.get(landmarks[i]);
+    }
+    return found;
   }
 
   /** The indexes within long stretches of landmarks that have no home. */

@@ -192,17 +192,21 @@ final class Landmarks {
 
   private void scanWords(
       long start, int starts, int pairs, long threshold, LongLongProcedure visitor) {
+    int count = Math.ceilDiv(starts, WINDOW);
+    // A loop of its own, which the compiler vectorises.
+    for (int word = 0; word < count; word++) {
+      foundStarts[word] = Palindromes.starts(words[word], words[word + 1], pairs);
+    }
     // Few words have such a 32-mer. Listing them first spares a branch that no processor predicts.
     int listed = 0;
-    for (int word = 0; word * WINDOW < starts; word++) {
-      long found = Palindromes.starts(words[word], words[word + 1], pairs);
-      foundStarts[listed] = found;
+    for (int word = 0; word < count; word++) {
+      long found = foundStarts[word];
       foundWords[listed] = word;
       listed += (int) ((found | -found) >>> 63);
     }
     for (int i = 0; i < listed; i++) {
       int word = foundWords[i];
-      for (long found = foundStarts[i]; found != 0; found ^= Long.highestOneBit(found)) {
+      for (long found = foundStarts[word]; found != 0; found ^= Long.highestOneBit(found)) {
         int skipped = Long.numberOfLeadingZeros(found) / 2;
         long forward = Bases.join(words[word], words[word + 1], skipped);
         long reverse = Bases.reverseComplement(forward);

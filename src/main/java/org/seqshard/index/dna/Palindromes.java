@@ -12,14 +12,18 @@ public final class Palindromes {
 
   /** The low bit of each base of the first word at which a 32-mer with so many pairs starts. */
   public static long starts(long first, long second, int pairs) {
-    long complementary = -1;
-    // A constant number of turns lets the compiler unroll the loop and fix its shifts.
-    for (int pair = 0; pair < MOST_PAIRS; pair++) {
-      long differing =
-          Bases.join(first, second, Bases.WINDOW / 2 - 1 - pair)
-              ^ Bases.join(first, second, Bases.WINDOW / 2 + pair);
-      complementary &= pair < pairs ? differing : -1;
-    }
+    long complementary =
+        pair(first, second, 0, pairs)
+            & pair(first, second, 1, pairs)
+            & pair(first, second, 2, pairs)
+            & pair(first, second, 3, pairs);
     return complementary & complementary >>> 1 & Bases.LOW_BITS;
+  }
+
+  /** Both bits of each base at which this pair is complementary, or does not count. */
+  private static long pair(long first, long second, int pair, int pairs) {
+    long left = Bases.join(first, second, Bases.WINDOW / 2 - 1 - pair);
+    long right = Bases.join(first, second, Bases.WINDOW / 2 + pair);
+    return (left ^ right) | (pairs - 1 - pair) >> 31;
   }
 }

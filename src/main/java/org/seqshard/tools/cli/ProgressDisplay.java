@@ -5,14 +5,18 @@ import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
+import org.seqshard.common.api.BuildStatus;
 import org.seqshard.tools.client.Progress;
 
 /** A bar on a terminal, and a plain line now and then in a log. */
 final class ProgressDisplay implements Progress, AutoCloseable {
   private static final int WIDTH = 80;
+  private static final int LOG_WIDTH = 120;
   private static final long MEGABYTE = 1_000_000;
 
   private final ProgressBar bar;
+  private int templates;
+  private int commits;
 
   ProgressDisplay(String task, long bytes) {
     var builder =
@@ -23,8 +27,10 @@ final class ProgressDisplay implements Progress, AutoCloseable {
             .continuousUpdate();
     if (bytes < 10 * MEGABYTE) {
       builder.setUnit(" kB", 1000);
-    } else {
+    } else if (bytes < 100_000 * MEGABYTE) {
       builder.setUnit(" MB", MEGABYTE);
+    } else {
+      builder.setUnit(" GB", 1000 * MEGABYTE);
     }
     if (Terminal.present()) {
       builder
@@ -33,7 +39,7 @@ final class ProgressDisplay implements Progress, AutoCloseable {
     } else {
       builder
           .setUpdateIntervalMillis(10_000)
-          .setConsumer(new DelegatingProgressBarConsumer(System.err::println, WIDTH));
+          .setConsumer(new DelegatingProgressBarConsumer(System.err::println, LOG_WIDTH));
     }
     bar = builder.build();
   }
@@ -49,8 +55,24 @@ final class ProgressDisplay implements Progress, AutoCloseable {
   }
 
   @Override
-  public void committing() {
-    bar.setExtraMessage("indexing");
+  public synchronized void sendingTemplates(int change) {
+    templates += change;
+    describe();
+  }
+
+  @Override
+  public synchronized void committing(int change) {
+    commits += change;
+    describe();
+  }
+
+  private void describe() {
+    bar.setExtraMessage(templates > 0 ? "sending the template" : commits > 0 ? "indexing" : "");
+  }
+
+  @Override
+  public void building(BuildStatus status) {
+    remark("The cluster is " + status.describe() + ".");
   }
 
   @Override

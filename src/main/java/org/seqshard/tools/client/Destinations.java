@@ -65,9 +65,9 @@ final class Destinations {
     }
 
     /** Sends the template if this node lacks it. */
-    void bringTemplate(Client client) {
+    void bringTemplate(Client client, Progress progress) {
       if (template != null && bringsTemplate) {
-        template.sendTo(node(), client);
+        template.sendTo(node(), client, progress);
         synchronized (Destinations.this) {
           destination.held.add(template);
           endBringing();

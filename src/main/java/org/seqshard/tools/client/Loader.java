@@ -3,9 +3,11 @@ package org.seqshard.tools.client;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +16,7 @@ import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
@@ -28,6 +31,8 @@ public final class Loader implements AutoCloseable {
 
   /** Enough to fill a link when each node takes its uploads slowly, beside queries. */
   private static final int FEWEST_STREAMS = 16;
+
+  private static final Duration ASK_ABOUT_BUILD_EVERY = Duration.ofSeconds(10);
 
   private final Client client;
   private final Progress progress;
@@ -81,6 +86,38 @@ public final class Loader implements AutoCloseable {
         samples.map(
             s -> s.toChange(new SampleFiles.Sent(null, Maps.transformValues(s.tracks(), _ -> ""))));
     ChangeRules.check(new Change(unsent.toList(), false, null));
+  }
+
+  private Outcome commitWatched(Change change) {
+    progress.committing(1);
+    Thread watcher = Thread.startVirtualThread(this::watchBuilds);
+    try {
+      return client.commit(change);
+    } finally {
+      watcher.interrupt();
+      progress.committing(-1);
+    }
+  }
+
+  private void watchBuilds() {
+    try {
+      while (true) {
+        Thread.sleep(ASK_ABOUT_BUILD_EVERY);
+        askAboutBuild().ifPresent(progress::building);
+      }
+    } catch (InterruptedException _) {
+      // The commit has its answer.
+    }
+  }
+
+  /** Empty if there is none, or no answer: the commit will tell of any failure that matters. */
+  private Optional<BuildStatus> askAboutBuild() {
+    try {
+      return Optional.of(client.send(Call.get("/v1/build")).json(BuildStatus.class))
+          .filter(status -> status.total() > 0);
+    } catch (SeqshardException _) {
+      return Optional.empty();
+    }
   }
 
   /** Samples that become one version. After a failure of the cluster it can be tried again. */
@@ -137,9 +174,8 @@ public final class Loader implements AutoCloseable {
       for (int round = 1; ; triedBefore = true) {
         try {
           upload();
-          progress.committing();
           var all = samples.stream().map(s -> s.toChange(requireNonNull(sent.get(s.name()))));
-          Outcome outcome = client.commit(new Change(all.toList(), replace, null));
+          Outcome outcome = commitWatched(new Change(all.toList(), replace, null));
           samples.forEach(notes::remove);
           return outcome;
         } catch (SeqshardException e) {

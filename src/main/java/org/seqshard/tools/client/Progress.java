@@ -1,5 +1,7 @@
 package org.seqshard.tools.client;
 
+import org.seqshard.common.api.BuildStatus;
+
 /** Hears how a load is going, on any thread. */
 public interface Progress {
   Progress SILENT = new Progress() {};
@@ -10,7 +12,14 @@ public interface Progress {
   /** These bytes of them were sent by an earlier run. */
   default void skipped(long bytes) {}
 
-  default void committing() {}
+  /** One more transfer of a template is under way, or with -1 one fewer. No file is read for it. */
+  default void sendingTemplates(int change) {}
+
+  /** One more batch waits for its commit, or with -1 one fewer. */
+  default void committing(int change) {}
+
+  /** Heard now and then while a batch waits. The build may be of another sender's. */
+  default void building(BuildStatus status) {}
 
   /** Something that the user should know, though the load goes on. */
   default void remark(String text) {}

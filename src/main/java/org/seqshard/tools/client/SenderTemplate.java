@@ -40,10 +40,11 @@ final class SenderTemplate {
     return purged;
   }
 
-  void sendTo(URI node, Client client) {
+  void sendTo(URI node, Client client, Progress progress) {
     TemplateReceipt earlier = receipt;
     Call call =
         Call.post("/v1/uploads/template").with("purged", earlier == null ? null : earlier.purged());
+    progress.sendingTemplates(1);
     try {
       receipt = client.send(node, call.sending(words)).json(TemplateReceipt.class);
     } catch (SeqshardException e) {
@@ -51,6 +52,8 @@ final class SenderTemplate {
         purged = true;
       }
       throw e;
+    } finally {
+      progress.sendingTemplates(-1);
     }
   }
 }

@@ -53,7 +53,7 @@ final class Uploader implements AutoCloseable {
       SeqshardException failure;
       try (Turn turn = destinations.take(coded == null ? null : coded.template())) {
         try {
-          turn.bringTemplate(client);
+          turn.bringTemplate(client, progress);
           return job.apply(turn);
         } catch (SeqshardException e) {
           failure = e;

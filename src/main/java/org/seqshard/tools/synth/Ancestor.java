@@ -6,13 +6,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /** The genome that related samples descend from, made a block at a time. Thread-safe. */
 final class Ancestor {
   static final int BLOCK_BASES = 1 << 16;
 
-  /** Holds a 50 Mb ancestor whole, in about 80 MB with its sites. */
-  private static final int CACHED_BLOCKS = 800;
+  /** Its packed letters and its sites: 1.6 GB for a human. */
+  private static final int HEAP_BYTES_A_BLOCK = 35_000;
+
+  private static final long CACHED_BLOCKS =
+      Runtime.getRuntime().maxMemory() * 7 / 10 / HEAP_BYTES_A_BLOCK;
 
   // Unique text alternates with repeats. These odds and the mean lengths of the repeats give 10%
   // Alu, 15% L1 and 1% microsatellite outside the satellites and gaps.
@@ -28,7 +33,9 @@ final class Ancestor {
 
   private final List<Stretch> satellites = new ArrayList<>();
   private final List<Stretch> gaps = new ArrayList<>();
-  private final LoadingCache<Integer, byte[]> texts;
+  private final long cachedBlocks;
+  private final AtomicBoolean prepared = new AtomicBoolean();
+  private final LoadingCache<Integer, PackedLetters> texts;
   private final LoadingCache<Integer, Sites> sites;
 
   Ancestor(long seed, CohortSpec spec) {
@@ -37,13 +44,11 @@ final class Ancestor {
     this.families = new RepeatFamilies(seed);
     layOutChromosomes(spec.chromosomes());
     this.features = Features.of(seed, chromosomes);
-    int cached = spec.unrelated() ? 1 : CACHED_BLOCKS;
-    texts = Caffeine.newBuilder().maximumSize(cached).executor(Runnable::run).build(this::makeText);
-    sites =
-        Caffeine.newBuilder()
-            .maximumSize(cached)
-            .executor(Runnable::run)
-            .build(block -> Sites.of(seed, block, spec.unrelated() ? 0 : blockLength(block)));
+    cachedBlocks = spec.unrelated() ? 1 : CACHED_BLOCKS;
+    var cache =
+        Caffeine.newBuilder().maximumSize(cachedBlocks).softValues().executor(Runnable::run);
+    texts = cache.build(block -> new PackedLetters(makeText(block)));
+    sites = cache.build(block -> Sites.of(seed, block, spec.unrelated() ? 0 : blockLength(block)));
   }
 
   /** The first chromosome is twice as long as the last. */
@@ -70,9 +75,28 @@ final class Ancestor {
     return (int) Math.min(BLOCK_BASES, bases - (long) block * BLOCK_BASES);
   }
 
-  /** The caller must not change the array. */
   byte[] text(int block) {
-    return texts.get(block);
+    byte[] text = new byte[BLOCK_BASES];
+    unpack(block, text);
+    return Arrays.copyOf(text, blockLength(block));
+  }
+
+  /** Makes all blocks on all cores, if they will stay in the heap and have not been made yet. */
+  void prepare() {
+    if (blocks() <= cachedBlocks && !prepared.getAndSet(true)) {
+      IntStream.range(0, blocks())
+          .parallel()
+          .forEach(
+              block -> {
+                var _ = texts.get(block);
+                var _ = sites.get(block);
+              });
+    }
+  }
+
+  /** Into an array of a whole block's length. */
+  void unpack(int block, byte[] into) {
+    texts.get(block).unpack(into);
   }
 
   Sites sites(int block) {

@@ -46,8 +46,8 @@ final class BedText {
     for (Row row : rows) {
       String chrom = assembly.contigs().get(row.contig).name();
       String strand = !stranded ? "." : row.minus ? "-" : "+";
-      text.append(chrom + "\t" + row.start + "\t" + row.end + "\t")
-          .append(kind + (row.feature + 1) + "\t0\t" + strand + "\n");
+      text.append(chrom).append('\t').append(row.start).append('\t').append(row.end).append('\t');
+      text.append(kind).append(row.feature + 1).append("\t0\t").append(strand).append('\n');
     }
     return text.toString();
   }

@@ -106,9 +106,9 @@ public final class Cohort {
     var fasta =
         new InputFile(
             name + ".fa",
-            spec.bases() + spec.bases() / FastaChunks.LINE_BASES,
+            spec.bases() + spec.bases() / FastaText.LINE_BASES,
             spec + name,
-            () -> FastaChunks.open(assemblies.getUnchecked(sample)));
+            () -> fasta(sample));
     return new SampleInput(name, tags(sample), Map.of(), fasta, tracks);
   }
 
@@ -116,6 +116,11 @@ public final class Cohort {
     return spec.unrelated()
         ? new Ancestor(Dice.ANCESTORS.of(spec.seed(), sample).nextLong(), spec)
         : common;
+  }
+
+  private InputStream fasta(int sample) {
+    common.prepare();
+    return new FastaText(assemblies.getUnchecked(sample));
   }
 
   private InputStream bed(int sample, String track) {

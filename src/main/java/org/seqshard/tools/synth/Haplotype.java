@@ -3,6 +3,7 @@ package org.seqshard.tools.synth;
 import static org.seqshard.tools.synth.Ancestor.BLOCK_BASES;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 
@@ -69,31 +70,48 @@ final class Haplotype {
     return shifted;
   }
 
-  /** The first letters of a stretch that is not empty, as far as one block goes. */
-  byte[] firstLetters(Stretch stretch) {
-    int found =
-        Arrays.binarySearch(blockStarts, stretch.reversed() ? stretch.to() - 1 : stretch.from());
-    int block = found >= 0 ? found : -found - 2;
-    byte[] text = text(block);
-    int from = Math.clamp(stretch.from() - blockStarts[block], 0, text.length);
-    int to = Math.clamp(stretch.to() - blockStarts[block], 0, text.length);
-    byte[] letters = to - from == text.length ? text : Arrays.copyOfRange(text, from, to);
-    return stretch.reversed() ? Letters.reverseComplement(letters) : letters;
+  Blocks blocks() {
+    return new Blocks();
   }
 
-  private byte[] text(int block) {
-    byte[] source = ancestor.text(block);
-    byte[] text = new byte[(int) (blockStarts[block + 1] - blockStarts[block])];
-    int read = 0;
-    int written = 0;
-    for (int variant : variantsByBlock[block]) {
-      int unchanged = Variant.offset(variant) - read;
-      System.arraycopy(source, read, text, written, unchanged);
-      Variant.write(variant, source, text, written + unchanged);
-      read += unchanged + Variant.removed(variant);
-      written += unchanged + Variant.added(variant);
+  /** Makes its letters a block at a time, in arrays that it uses again. */
+  final class Blocks {
+    private final byte[] source = new byte[BLOCK_BASES];
+    private byte[] text = new byte[0];
+    private byte[] reversed = new byte[0];
+
+    /** The first letters of a stretch that is not empty, as far as one block goes. */
+    ByteBuffer firstLetters(Stretch stretch) {
+      int found =
+          Arrays.binarySearch(blockStarts, stretch.reversed() ? stretch.to() - 1 : stretch.from());
+      int block = found >= 0 ? found : -found - 2;
+      int length = (int) (blockStarts[block + 1] - blockStarts[block]);
+      if (length > text.length) {
+        text = new byte[length + length / 8];
+        reversed = new byte[text.length];
+      }
+      make(block);
+      int from = Math.clamp(stretch.from() - blockStarts[block], 0, length);
+      int to = Math.clamp(stretch.to() - blockStarts[block], 0, length);
+      if (!stretch.reversed()) {
+        return ByteBuffer.wrap(text, from, to - from);
+      }
+      Letters.reverseComplement(text, from, to, reversed);
+      return ByteBuffer.wrap(reversed, 0, to - from);
     }
-    System.arraycopy(source, read, text, written, source.length - read);
-    return text;
+
+    private void make(int block) {
+      ancestor.unpack(block, source);
+      int read = 0;
+      int written = 0;
+      for (int variant : variantsByBlock[block]) {
+        int unchanged = Variant.offset(variant) - read;
+        System.arraycopy(source, read, text, written, unchanged);
+        Variant.write(variant, source, text, written + unchanged);
+        read += unchanged + Variant.removed(variant);
+        written += unchanged + Variant.added(variant);
+      }
+      System.arraycopy(source, read, text, written, ancestor.blockLength(block) - read);
+    }
   }
 }

@@ -39,10 +39,14 @@ final class Letters {
   }
 
   static byte[] masked(byte[] letters) {
-    for (int i = 0; i < letters.length; i++) {
+    mask(letters, 0, letters.length);
+    return letters;
+  }
+
+  static void mask(byte[] letters, int from, int to) {
+    for (int i = from; i < to; i++) {
       letters[i] |= LOWER_CASE;
     }
-    return letters;
   }
 
   /** One of the three other bases. */
@@ -61,9 +65,13 @@ final class Letters {
 
   static byte[] reverseComplement(byte[] letters) {
     byte[] reversed = new byte[letters.length];
-    for (int i = 0; i < letters.length; i++) {
-      reversed[letters.length - 1 - i] = COMPLEMENT[letters[i]];
-    }
+    reverseComplement(letters, 0, letters.length, reversed);
     return reversed;
+  }
+
+  static void reverseComplement(byte[] letters, int from, int to, byte[] into) {
+    for (int i = 0; i < to - from; i++) {
+      into[i] = COMPLEMENT[letters[to - 1 - i] & 0x7f];
+    }
   }
 }

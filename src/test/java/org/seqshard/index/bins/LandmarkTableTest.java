@@ -1,8 +1,7 @@
 package org.seqshard.index.bins;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.seqshard.index.bins.Guide.NOWHERE;
 
 import java.util.Arrays;
@@ -16,8 +15,8 @@ class LandmarkTableTest {
   void newTextIsLearnedButVariantsOfKnownTextAreNot() {
     assertArrayEquals(all(10, 2), propose(range(0, 10), 2));
 
-    assertTrue(table.knows(new int[] {0, 50, 51, 3}));
-    assertFalse(table.knows(range(9, 18)));
+    assertEquals(0, table.unknown(new int[] {0, 50, 51, 3}).length);
+    assertArrayEquals(range(1, 9), table.unknown(range(9, 18)));
     assertArrayEquals(new int[] {2, NOWHERE, NOWHERE, 2}, propose(new int[] {0, 50, 51, 3}, 4));
     assertArrayEquals(new int[] {2, 6, 6, 6, 6, 6, 6, 6, 6}, propose(range(9, 18), 6));
   }
