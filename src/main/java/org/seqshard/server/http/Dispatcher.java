@@ -5,6 +5,7 @@ import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
 import io.helidon.webserver.CloseConnectionException;
 import io.helidon.webserver.http.Handler;
+import io.helidon.webserver.http.RoutingResponse;
 import io.helidon.webserver.http.ServerRequest;
 import io.helidon.webserver.http.ServerResponse;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -83,6 +84,8 @@ final class Dispatcher implements Handler {
     }
     // Helidon would say that it closes, and then wait for the client to do so.
     if (exchange.bodyRead() && request.headers().containsToken(HeaderValues.CONNECTION_CLOSE)) {
+      // It writes the last chunk of a long reply only here.
+      ((RoutingResponse) response).commit();
       throw new CloseConnectionException("The client asked for the connection to be closed.");
     }
   }

@@ -180,6 +180,18 @@ class HttpServiceTest {
   }
 
   @Test
+  void longReplyEndsAsWholeForAClientThatAsksToClose() throws IOException {
+    serve(
+        Access.ANYONE,
+        exchange -> exchange.send("text/plain", out -> new ByteArrayInputStream(new byte[1 << 20]).transferTo(out)));
+
+    try (Socket socket = post("Connection: close\nContent-Length: 0\n", "")) {
+      assertTrue(
+          new String(socket.getInputStream().readAllBytes(), UTF_8).endsWith("\r\n0\r\n\r\n"));
+    }
+  }
+
+  @Test
   void tokenThatNoMajorityHasConfirmedStartsNoCall() throws IOException {
     serve(Access.ADMIN, exchange -> exchange.sendJson(Map.of("made", Map.of())));
 
