@@ -37,6 +37,31 @@ The reference shares the parser, the operators and some rewrites with the cluste
 
 So `KnownAnswersTest` holds answers worked out from the definitions. In a one-off check, 2,700 generated queries (2,296 with rows) were also run on SQLite 3.40, with the search and the locus functions written again in Python. None differed. The generator makes no window functions.
 
+## Queries that could only mislead
+
+A search is exact unless a condition bounds its mismatches, and a locus belongs to its sample. Both rules gave answers that were right by the manual and wrong to any reader.
+
+| query | options | chosen |
+| --- | --- | --- |
+| `count(*) FILTER (WHERE mismatches <= 2)` with no bound | widen the search to the test's bound; refuse | Refuse. Widening would change the `count(*)` beside it. The check follows a value through arithmetic, aggregates and windows, but not through a count. |
+| a `WITH` table that only one reader bounds | make every `WITH` exact unless it is bounded inside; refuse if readers disagree | The second, which keeps every query that was consistent. A scan carries the place where `matches` was written. |
+| loci of two samples | look at literals while planning; compare the scans' sample sets at each run | The second, since plans are shared and tags and attributes choose samples too. The reference plans such a query twice, so that both modes refuse alike. |
+
+The last check does not see a pairing such as `s.sample <> t.sample` that is made through two copies of `samples`, nor a subquery that runs for each row.
+
+`USING` could have been refused with a hint, but it is how most people write the join with `samples`. Its column is now given a table's name before validation, as PostgreSQL does. Calcite's `COALESCE` of both sides would have hidden the column from the pushdown and from the check of names.
+
+## Against PostgreSQL, in the tests
+
+`PostgresAgreesTest` sends the same text to both; PostgreSQL gets a composite type for loci and SQL functions for the predicates. Its first 4,500 queries gave 10 wrong answers and a crash, of two causes:
+
+- Calcite types `string_agg` as its operand, so over no rows `IS NULL` was false and `HAVING` kept the group.
+- A slip in the change under test had dropped the rule that a track predicate is NULL without the track, wherever no scan took it. `KnownAnswersTest` and `RefusalTest` passed with it.
+
+They also showed that `string_agg` could not be planned under `ROLLUP`, or with both `ORDER BY` and `FILTER`; the first now works and the second is refused by name. The next 8,000 queries differed once, in `DISTINCT` over PostgreSQL's last digits of `corr`, so the generator now rounds. Of 6,000 more, 5,851 were compared and one differed, by PostgreSQL 15's own fault: it does not sort by a `ROLLUP` key that `WHERE` made constant.
+
+Calcite still cannot plan a join that compares with a computed NULL, or `SELECT DISTINCT` of a window with `ORDER BY` by number.
+
 ## Memory
 
 Calcite's operators have no budget, so a guard before each one charges what it will keep. The estimate errs high. With an endless input in a 1 GiB heap, and the live heap sampled every 65,536 rows:

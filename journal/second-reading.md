@@ -95,7 +95,7 @@ These doubts came to nothing:
 
 ## Against PostgreSQL
 
-A third model compared a running node with PostgreSQL 15 on 19 regions with NULLs and repeats, and 28 hits. It wrote about 180 queries by hand, and a generator of typed queries that shrinks each disagreement. Locus predicates were written out as comparisons for PostgreSQL. The generator is not in the repository. The comparison with SQLite above had found no fault in subqueries, because its subqueries were the plain ones.
+A third model compared a running node with PostgreSQL 15 on 19 regions with NULLs and repeats, and 28 hits. It wrote about 180 queries by hand, and a generator of typed queries that shrinks each disagreement. Locus predicates were written out as comparisons for PostgreSQL. That generator was not kept; [a new one is](planner.md#against-postgresql-in-the-tests). The comparison with SQLite above had found no fault in subqueries, because its subqueries were the plain ones.
 
 ### Subqueries
 

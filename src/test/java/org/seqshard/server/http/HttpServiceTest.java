@@ -183,7 +183,9 @@ class HttpServiceTest {
   void longReplyEndsAsWholeForAClientThatAsksToClose() throws IOException {
     serve(
         Access.ANYONE,
-        exchange -> exchange.send("text/plain", out -> new ByteArrayInputStream(new byte[1 << 20]).transferTo(out)));
+        exchange ->
+            exchange.send(
+                "text/plain", out -> new ByteArrayInputStream(new byte[1 << 20]).transferTo(out)));
 
     try (Socket socket = post("Connection: close\nContent-Length: 0\n", "")) {
       assertTrue(
