@@ -161,11 +161,14 @@ final class RegionRates {
         .sum();
   }
 
-  /** Prints the median of the last 11 of 30 runs, and the best run. */
+  /** Prints the median of the later half of the runs, and the best run. */
   private void time(String what, Scan.Builder builder, long intervals) {
+    if (!what.matches(System.getProperty("only", ".*"))) {
+      return;
+    }
     Scan scan = builder.build();
     long[] total = new long[1];
-    long[] nanos = new long[30];
+    long[] nanos = new long[Integer.getInteger("runs", 100)];
     for (int run = 0; run < nanos.length; run++) {
       total[0] = 0;
       long began = cpuNanos();
@@ -180,7 +183,7 @@ final class RegionRates {
                       : Arrays.stream(((Column.Longs) batch.columns().getLast()).values()).sum());
       nanos[run] = cpuNanos() - began;
     }
-    long median = Arrays.stream(nanos).skip(19).sorted().toArray()[5];
+    long median = Arrays.stream(nanos).skip(nanos.length / 2).sorted().toArray()[nanos.length / 4];
     System.out.printf(
         "  %-32s %7.2f ms (best %6.2f) %6.1f million intervals a CPU second; result %d%n",
         what,
