@@ -32,7 +32,7 @@ final class RegionJoin {
 
   void run(UnpackedLists left, UnpackedLists right) {
     findPartners(left, right);
-    if (out.onlyCounts() && !stranded && PairCounter.takes(left, right)) {
+    if (out.onlyCounts() && !stranded && PairCounter.takes(left) && PairCounter.takes(right)) {
       out.addCounts(left, right, partners, counter.count(left, right, partners));
       return;
     }
