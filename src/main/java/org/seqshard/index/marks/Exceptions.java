@@ -7,12 +7,17 @@ import org.seqshard.wire.TrackChoice;
 
 /**
  * Takes the result of {@link Marks#findExceptions}, among the samples and generations that a scan
- * reads of one track. Each bitmap is at least as long as that of the samples. For one thread.
+ * reads of one track. Each bitmap is as long as that of the samples. For one thread.
  */
 public final class Exceptions {
-  long[] listed;
-  long[] fitting;
-  long[] unsure;
+  // What one block says, of any sample and generation. Empty between blocks.
+  long[] anyListed = {};
+  long[] anyFitting = {};
+  long[] anyUnsure = {};
+
+  private final long[] listed;
+  private final long[] fitting;
+  private final long[] unsure;
 
   private final Generations shown;
   private final long[] samples;
@@ -47,7 +52,21 @@ public final class Exceptions {
     Arrays.fill(unsure, 0);
   }
 
-  /** Long enough for every sample of the section, as the three bitmaps are afterwards. */
+  /** Takes over what a block says of its visible samples. */
+  void keep(long[] shownIds, int firstSample, int lastSample) {
+    int from = firstSample / Long.SIZE;
+    int to = lastSample / Long.SIZE + 1;
+    for (int word = from; word < Math.min(to, samples.length); word++) {
+      listed[word] |= anyListed[word] & shownIds[word];
+      fitting[word] |= anyFitting[word] & shownIds[word];
+      unsure[word] |= anyUnsure[word] & shownIds[word];
+    }
+    Arrays.fill(anyListed, from, to, 0);
+    Arrays.fill(anyFitting, from, to, 0);
+    Arrays.fill(anyUnsure, from, to, 0);
+  }
+
+  /** Also makes room for every sample of the section. */
   long[] visibleIn(Section section) {
     return visible.computeIfAbsent(section, this::findVisible);
   }
@@ -57,10 +76,10 @@ public final class Exceptions {
     for (int word = 0; word < ids.length; word++) {
       ids[word] &= word < samples.length ? samples[word] : 0;
     }
-    if (ids.length > listed.length) {
-      listed = Arrays.copyOf(listed, ids.length);
-      fitting = Arrays.copyOf(fitting, ids.length);
-      unsure = Arrays.copyOf(unsure, ids.length);
+    if (ids.length > anyListed.length) {
+      anyListed = new long[ids.length];
+      anyFitting = new long[ids.length];
+      anyUnsure = new long[ids.length];
     }
     return ids;
   }

@@ -71,8 +71,9 @@ final class MarkBlock {
   /** Negative if the block lacks the tile. */
   int indexOf(int tile) {
     if (tile != foundTile) {
-      int low = 0;
       int high = Math.min(tiles, tile + 1);
+      // A track that differs in every sample has every tile.
+      int low = high > 0 && tile(high - 1) == tile ? high - 1 : 0;
       while (low < high) {
         int middle = (low + high) >>> 1;
         if (tile(middle) < tile) {
@@ -154,8 +155,8 @@ final class MarkBlock {
     return false;
   }
 
-  /** Sets the visible samples of the run whose marks begin by one place and last to another. */
-  void addSamples(int maxFirst, int minLast, long[] visible, long[] samples) {
+  /** Sets the samples of the run whose marks begin by one place and last to another. */
+  void addSamples(int maxFirst, int minLast, long[] samples) {
     int firstLimit = maxFirst - Mark.first(least);
     int lastLimit = minLast - Mark.last(least);
     if (firstLimit < 0 || lastLimit >= 1 << lastBits) {
@@ -165,21 +166,21 @@ final class MarkBlock {
       check(runAt, runEnd);
       int word = firstSample / Long.SIZE;
       for (long at = runAt; at < runEnd; at += Long.BYTES, word++) {
-        samples[word] |= bytes.get(LONG, at) & visible[word];
+        samples[word] |= bytes.get(LONG, at);
       }
       return;
     }
     long mask = BitPacking.mask(bits);
-    long lastMask = BitPacking.mask(lastBits);
+    long lastMask = BitPacking.mask(lastBits) << sampleBits;
+    long tooShort = ((long) lastLimit << sampleBits) - 1;
+    int base = firstSample;
     int sampleMask = (int) BitPacking.mask(sampleBits);
     int marks = countBelow((firstLimit + 1L) << (lastBits + sampleBits), mask);
     long bit = runAt * Byte.SIZE;
     for (int i = 0; i < marks; i++, bit += bits) {
       long value = BitPacking.read(bytes, bit, mask);
-      if ((value >>> sampleBits & lastMask) >= lastLimit) {
-        int sample = firstSample + ((int) value & sampleMask);
-        samples[sample >>> 6] |= visible[sample >>> 6] & 1L << sample;
-      }
+      int sample = base + ((int) value & sampleMask);
+      samples[sample >>> 6] |= (tooShort - (value & lastMask)) >>> 63 << sample;
     }
   }
 

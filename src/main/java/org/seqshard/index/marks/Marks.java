@@ -25,37 +25,40 @@ public final class Marks {
 
   private final int usualBlocks;
 
+  /** For each tile, the cells of all blocks, and then those of the exceptions' blocks alone. */
+  private final long[] cells;
+
   Marks(MarkBlock[] blocks, int usualBlocks) {
     this.blocks = blocks;
     this.usualBlocks = usualBlocks;
-  }
-
-  /** No offset from this one on is {@link #touched}. */
-  public int touchedEnd() {
     int tiles = 0;
     for (MarkBlock block : blocks) {
       tiles = Math.max(tiles, block.tiles == 0 ? 0 : block.tile(block.tiles - 1) + 1);
     }
-    return tiles * WORD_BASES;
+    this.cells = new long[2 * tiles];
+    for (int i = 0; i < blocks.length; i++) {
+      for (int index = 0; index < blocks[i].tiles; index++) {
+        int at = 2 * blocks[i].tile(index);
+        long its = blocks[i].cells(index);
+        cells[at] |= its;
+        cells[at + 1] |= i < usualBlocks ? 0 : its;
+      }
+    }
+  }
+
+  /** No offset from this one on is {@link #touched}. */
+  public int touchedEnd() {
+    return cells.length / 2 * WORD_BASES;
   }
 
   /** False if in no sample the window at this offset overlaps or borders on a region. */
   public boolean touched(int offset) {
-    for (MarkBlock block : blocks) {
-      if (hasCell(block, offset)) {
-        return true;
-      }
-    }
-    return false;
+    return (touchedCells(offset) >>> (offset / CELL_BASES) & 1) != 0;
   }
 
   /** {@link #touched} for the 64 cells of the tile that has an offset, the first in the low bit. */
   public long touchedCells(int offset) {
-    long cells = 0;
-    for (MarkBlock block : blocks) {
-      cells |= block.cellsOfTile(offset / WORD_BASES);
-    }
-    return cells;
+    return offset < touchedEnd() ? cells[offset / WORD_BASES * 2] : 0;
   }
 
   private static boolean hasCell(MarkBlock block, int offset) {
@@ -90,12 +93,8 @@ public final class Marks {
 
   /** False if the {@link #usual} answer at this offset is every sample's. */
   public boolean hasExceptions(int offset) {
-    for (int i = usualBlocks; i < blocks.length; i++) {
-      if (hasCell(blocks[i], offset)) {
-        return true;
-      }
-    }
-    return false;
+    return offset < touchedEnd()
+        && (cells[offset / WORD_BASES * 2 + 1] >>> (offset / CELL_BASES) & 1) != 0;
   }
 
   /**
@@ -117,13 +116,13 @@ public final class Marks {
           block.addSamples(
               maxFirst(least, offset, match),
               minLast(least, offset, match),
-              visible,
-              Mark.kind(least) == Mark.UNSURE ? found.unsure : found.fitting);
+              Mark.kind(least) == Mark.UNSURE ? found.anyUnsure : found.anyFitting);
         }
         if (listsAll) {
-          block.addSamples(Mark.LAST_PLACE, 0, visible, found.listed);
+          block.addSamples(Mark.LAST_PLACE, 0, found.anyListed);
         }
       }
+      found.keep(visible, block.firstSample, block.lastSample);
     }
   }
 
