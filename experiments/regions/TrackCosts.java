@@ -147,7 +147,7 @@ final class TrackCosts {
   private BinRecords stageGenome(int sample, LandmarkTable guide) {
     try (var fasta = cohort.sample(sample).fasta().open()) {
       var staged =
-          GenomeStager.stage(GenomeStager.Form.TEXT, fasta, "fasta", RADIUS, guide, scratch);
+          GenomeStager.stage(GenomeStager.Source.text(fasta, "fasta"), RADIUS, guide, scratch);
       var genome = new StagedGenome(scratch.open(staged.file()));
       Files.write(folder.resolve(Cohort.name(sample)), genome.directory().toArray(BYTE));
       return new BinRecords(genome.slice(0, Candidate.KEYS));

@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.index.sections.BlockEntry;
+import org.seqshard.index.sections.Deflated;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.store.FileStore;
@@ -67,7 +68,7 @@ public final class Spellings {
   }
 
   private static void read(BlockEntry block, IntPredicate wanted, Consumer<Entry> sink) {
-    var in = new ByteReader(block.head(), 0);
+    ByteReader in = Deflated.unpack(block);
     SpellingDiff[] diffs = {
       new SpellingDiff(requireNonNull(in.blob())), new SpellingDiff(requireNonNull(in.blob()))
     };

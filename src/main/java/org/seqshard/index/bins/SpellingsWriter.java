@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.seqshard.index.dna.BinText;
+import org.seqshard.index.sections.Deflated;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.store.FileStore;
@@ -12,8 +13,8 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
 /**
- * Writes a SPELLINGS file, in the frame of {@link SectionWriter}. A block is all head, and has bins
- * of one family. A bin in upper-case A, C, G and T is left out.
+ * Writes a SPELLINGS file, in the frame of {@link SectionWriter}. A block is all head, deflated,
+ * and has bins of one family. A bin in upper-case A, C, G and T is left out.
  *
  * <pre>
  * blob    the template for bins that are not flipped, and
@@ -78,7 +79,7 @@ public final class SpellingsWriter implements AutoCloseable {
       sample = entry.sample();
       ordinal = entry.ordinal();
     }
-    out.add(SECTION, key, entries.getFirst().sample(), sample, block.segment());
+    out.add(SECTION, key, entries.getFirst().sample(), sample, Deflated.pack(block));
     entries.clear();
     bytes = 0;
   }

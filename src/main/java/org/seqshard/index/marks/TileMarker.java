@@ -100,11 +100,25 @@ final class TileMarker {
         entries.elementsCount = before;
       } else if (entries.size() == before) {
         entries.add(MarksWriter.entry(Mark.BLANK, sample));
-      } else if (to - from > 1) {
+      } else if (mayOverlap(stretches, from, to)) {
         cells |= addConflicts(stretches.subList(from, to), entries);
       }
     }
     return cells;
+  }
+
+  /** A bin's stretches mostly ascend. */
+  private static boolean mayOverlap(List<Stretch> stretches, int from, int to) {
+    for (int i = from, last = -1; i < to; i++) {
+      Stretch stretch = stretches.get(i);
+      if (stretch.use() == Stretch.Use.OWNED) {
+        if (stretch.first() <= last) {
+          return true;
+        }
+        last = stretch.last();
+      }
+    }
+    return false;
   }
 
   /** A sample is unsure where two of its bins use the same places and have different marks. */

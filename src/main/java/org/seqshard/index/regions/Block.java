@@ -1,5 +1,6 @@
 package org.seqshard.index.regions;
 
+import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.sections.BlockEntry;
 import org.seqshard.index.store.StoredFile;
@@ -24,6 +25,9 @@ final class Block {
   private final StoredFile file;
   private final long binsAt;
   private final long binsBytes;
+  private final long tablesAt;
+  private final long headEnd;
+  private final long poolAt;
   private final long detailsAt;
   private final long beyondAt;
   private final long endAt;
@@ -40,18 +44,37 @@ final class Block {
     var in = new Varints(file.unchecked(), entry.headAt());
     lists = (int) in.next();
     regions = (int) in.next();
-    long poolAt = in.next();
+    poolAt = in.next();
     detailsAt = poolAt + in.next();
     beyondAt = detailsAt + in.next();
     endAt = beyondAt + in.next();
     binsAt = endAt - in.next();
     binsBytes = in.next();
     pool = new Pool(file, poolAt, detailsAt - poolAt);
+    tablesAt = in.position();
+    headEnd = entry.headAt() + entry.headBytes();
     size = PackedColumn.readTable(in, 1, lists)[0];
     PackedColumn[] table = PackedColumn.readTable(in, REGION_COLUMNS, regions);
     startInBin = table[0];
     length = table[1];
     strand = table[2];
+  }
+
+  /** The parts that say nothing of where they lie, checked now. */
+  record Parts(
+      MemorySegment pool,
+      MemorySegment details,
+      MemorySegment beyond,
+      MemorySegment bins,
+      MemorySegment tables) {}
+
+  Parts parts() {
+    return new Parts(
+        file.read(poolAt, detailsAt - poolAt),
+        file.read(detailsAt, beyondAt - detailsAt),
+        file.read(beyondAt, endAt - beyondAt),
+        file.read(binsAt, binsBytes),
+        file.read(tablesAt, headEnd - tablesAt));
   }
 
   BinTable bins() {

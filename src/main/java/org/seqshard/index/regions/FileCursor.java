@@ -1,5 +1,6 @@
 package org.seqshard.index.regions;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.index.sections.Section;
@@ -38,6 +39,26 @@ final class FileCursor implements ListCursor {
       opened = null;
     }
     return null;
+  }
+
+  @Override
+  public void addTo(RegionWriter writer, ListHead head) {
+    Block block = list.block();
+    if (nextList == 1 && RegionWriter.isFull(block) && retainsAll(block)) {
+      writer.copy(head.key(), block);
+      nextList = block.lists;
+    } else {
+      writer.add(head, this);
+    }
+  }
+
+  private boolean retainsAll(Block block) {
+    BinTable bins = block.bins();
+    return IntStream.range(0, block.lists)
+        .allMatch(
+            row ->
+                retained.test(
+                    blocks.section.track(), bins.sample(row), (int) bins.generation.get(row)));
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.seqshard.index.filter.Row;
 import org.seqshard.index.filter.RowCollector;
 import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.index.sections.BlockEntry;
+import org.seqshard.index.sections.Deflated;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.wire.Scan;
@@ -116,7 +117,7 @@ final class LabelBlocks {
   /** Shows each wanted entry while {@link #owners} has its owners. */
   private void read(BlockEntry block, LongPredicate wanted, LongConsumer sink) {
     long entry = 0;
-    for (var in = new ByteReader(block.head(), 0); in.hasMore(); ) {
+    for (ByteReader in = Deflated.unpack(block); in.hasMore(); ) {
       entry += in.number();
       long code = in.number();
       MemorySegment coded = in.raw(code / 2);

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.seqshard.index.sections.Deflated;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.spill.ByteWriter;
@@ -15,8 +16,8 @@ import org.seqshard.index.spill.RecordSorter;
 /**
  * Gathers the entries of {@link Labels} for a REGIONS file, and writes each once, with its
  * <i>owners </i>: the contents of its track that have it. A section's notes list each owner's
- * sample and generation. A block is all head. In place of samples, its directory entry has the
- * {@link #prefix} of its first and last entry.
+ * sample and generation. A block is all head, deflated. In place of samples, its directory entry
+ * has the {@link #prefix} of its first and last entry.
  *
  * <pre>
  * for each entry, ascending
@@ -156,7 +157,7 @@ public final class LabelWriter implements AutoCloseable {
 
   private void endBlock(SectionWriter.Name section, SectionWriter out) {
     if (block.size() > 0) {
-      out.add(section, key(lastEntry), prefix(firstEntry), prefix(lastEntry), block.segment());
+      out.add(section, key(lastEntry), prefix(firstEntry), prefix(lastEntry), Deflated.pack(block));
       block.clear();
     }
   }

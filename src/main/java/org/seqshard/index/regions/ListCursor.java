@@ -8,4 +8,9 @@ public interface ListCursor {
   @Nullable ListHead nextList();
 
   StoredRegion nextRegion();
+
+  /** Adds the list that was last given, and perhaps the rest of its block along with it. */
+  default void addTo(RegionWriter writer, ListHead list) {
+    writer.add(list, this);
+  }
 }

@@ -9,12 +9,8 @@ public record ListHead(Key key, Place place, FarRegions beyond, int size) {
 
   /** Names a list, and orders the lists of a file. */
   public record Key(int family, String track, int sample, int generation, int ordinal) {
-    static final Comparator<Key> ORDER =
-        Comparator.comparingInt(Key::family)
-            .thenComparing(Key::track)
-            .thenComparingInt(Key::sample)
-            .thenComparingInt(Key::generation)
-            .thenComparingInt(Key::ordinal);
+    static final Comparator<Key> WITHIN_SAMPLE =
+        Comparator.comparingInt(Key::generation).thenComparingInt(Key::ordinal);
   }
 
   /**

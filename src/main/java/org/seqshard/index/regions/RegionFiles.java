@@ -1,7 +1,9 @@
 package org.seqshard.index.regions;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
@@ -17,13 +19,26 @@ import org.seqshard.wire.FileRef;
 public final class RegionFiles {
   private RegionFiles() {}
 
-  private record Head(ListHead list, ListCursor cursor) {}
+  /** A cursor and its next list. The numbers decide nearly every comparison. */
+  private record Head(long familyAndTrack, int sample, ListHead list, ListCursor cursor)
+      implements Comparable<Head> {
+    @Override
+    public int compareTo(Head other) {
+      if (familyAndTrack != other.familyAndTrack) {
+        return Long.compare(familyAndTrack, other.familyAndTrack);
+      }
+      return sample != other.sample
+          ? Integer.compare(sample, other.sample)
+          : ListHead.Key.WITHIN_SAMPLE.compare(list.key(), other.list.key());
+    }
+  }
 
   public static Optional<FileRef> build(List<TrackSlice> slices, FileStore store) {
     return write(
         labels ->
             slices.stream()
-                .sorted(Comparator.comparingInt(TrackSlice::sample))
+                .sorted(
+                    Comparator.comparingInt(TrackSlice::sample).thenComparing(TrackSlice::track))
                 .map(slice -> StagedTrack.cursor(slice, labels)),
         store);
   }
@@ -51,13 +66,13 @@ public final class RegionFiles {
       Function<LabelWriter, Stream<ListCursor>> source, FileStore store) {
     try (var labels = new LabelWriter(store.folder());
         var out = new SectionWriter(store, FileKind.REGIONS)) {
-      var heads =
-          new PriorityQueue<Head>(Comparator.comparing(h -> h.list().key(), ListHead.Key.ORDER));
-      source.apply(labels).forEach(cursor -> advance(cursor, heads));
+      var heads = new PriorityQueue<Head>();
+      Map<String, Integer> tracks = new HashMap<>();
+      source.apply(labels).forEach(cursor -> advance(cursor, tracks, heads));
       var writer = new RegionWriter(out);
       for (Head head = heads.poll(); head != null; head = heads.poll()) {
-        writer.add(head.list(), head.cursor());
-        advance(head.cursor(), heads);
+        head.cursor().addTo(writer, head.list());
+        advance(head.cursor(), tracks, heads);
       }
       writer.endBlock();
       labels.writeTo(out);
@@ -65,10 +80,17 @@ public final class RegionFiles {
     }
   }
 
-  private static void advance(ListCursor cursor, PriorityQueue<Head> heads) {
+  private static void advance(
+      ListCursor cursor, Map<String, Integer> tracks, PriorityQueue<Head> heads) {
     ListHead list = cursor.nextList();
     if (list != null) {
-      heads.add(new Head(list, cursor));
+      int track = tracks.computeIfAbsent(list.key().track(), _ -> tracks.size());
+      heads.add(
+          new Head(
+              (long) list.key().family() << Integer.SIZE | track,
+              list.key().sample(),
+              list,
+              cursor));
     }
   }
 }

@@ -1,7 +1,10 @@
 package org.seqshard.index.regions;
 
+import static org.seqshard.index.store.FileFormat.BYTE;
+
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.protobuf.ByteString;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,7 +34,7 @@ import org.seqshard.index.store.FileOutput;
  *
  * Tables are those of {@link ColumnWriter}; numbers and blobs those of {@link ByteWriter}.
  */
-final class RegionWriter {
+public final class RegionWriter {
   static final int SECTION = 0;
 
   /**
@@ -55,11 +58,15 @@ final class RegionWriter {
   private final LongArrayList sizes = new LongArrayList();
   private final ByteWriter chroms = new ByteWriter();
   private final Map<String, Integer> chromOffsets = new HashMap<>();
-  private final Map<ByteString, Long> binTables = new HashMap<>();
+  private final Map<Table, Long> binTables = new HashMap<>();
   private final ByteWriter bytes = new ByteWriter();
   private final ColumnWriter tables = new ColumnWriter(bytes);
   private @Nullable OpenBlock open;
   private int lastSample;
+  private int family;
+
+  /** Constant columns read the same for any number of rows. */
+  private record Table(int rows, ByteString bytes) {}
 
   /** The block being written, and the key of its first list. */
   private record OpenBlock(ListHead.Key key, PoolWriter pool) {}
@@ -106,21 +113,31 @@ final class RegionWriter {
   }
 
   private OpenBlock blockFor(ListHead.Key key) {
-    boolean sameFamily = open != null && open.key().family() == key.family();
     if (open == null
-        || !sameFamily
+        || open.key().family() != key.family()
         || !open.key().track().equals(key.track())
         || sizes.size() == BLOCK_LISTS
         || regions[0].size() > BLOCK_REGIONS) {
       endBlock();
-      if (!sameFamily) {
-        binTables.clear();
-      }
       chroms.clear().blob(null);
       chromOffsets.clear();
       open = new OpenBlock(key, new PoolWriter(out));
     }
     return open;
+  }
+
+  /** Whether a block would gain too little from more lists to be worth writing anew. */
+  static boolean isFull(Block block) {
+    return block.lists >= BLOCK_LISTS / 2 || block.regions >= BLOCK_REGIONS / 2;
+  }
+
+  /** Adds a block as it is. The key is that of its first list. */
+  void copy(ListHead.Key key, Block block) {
+    endBlock();
+    Block.Parts parts = block.parts();
+    long poolAt = out.position();
+    out.write(parts.pool());
+    finishBlock(key, block.lastSample, block.lists, block.regions, poolAt, parts);
   }
 
   private int addChrom(String chrom) {
@@ -140,40 +157,55 @@ final class RegionWriter {
     if (open == null) {
       return;
     }
-    long poolAt = open.pool().start();
-    long poolBytes = out.position() - poolAt;
-    int detailsBytes = writeTable(details);
-    int beyondBytes = writeTable(beyond);
-    long endAt = out.position();
+    int listCount = sizes.size();
+    int regionCount = regions[0].size();
+    var parts =
+        new Block.Parts(
+            MemorySegment.NULL,
+            take(MemorySegment.NULL, details),
+            take(MemorySegment.NULL, beyond),
+            take(chroms.segment(), bins),
+            take(take(MemorySegment.NULL, regions), sizes));
+    finishBlock(open.key(), lastSample, listCount, regionCount, open.pool().start(), parts);
+    open = null;
+  }
+
+  /** A table of the columns, and then some more bytes. */
+  private MemorySegment take(MemorySegment after, LongArrayList... columns) {
     bytes.clear();
-    tables.takeTable(bins);
-    int binsBytes = bytes.raw(chroms.segment()).size();
-    long binsAt = writeUnlessWritten(bytes.toArray());
-    bytes.clear().number(sizes.size()).number(regions[0].size());
-    bytes.number(poolAt).number(poolBytes).number(detailsBytes).number(beyondBytes);
-    bytes.number(endAt - binsAt).number(binsBytes);
-    tables.takeTable(sizes);
-    tables.takeTable(regions);
-    ListHead.Key key = open.key();
+    tables.takeTable(columns);
+    return MemorySegment.ofArray(bytes.raw(after).toArray());
+  }
+
+  /** Writes all that follows a block's pool. */
+  private void finishBlock(
+      ListHead.Key key, int last, int listCount, int regionCount, long poolAt, Block.Parts parts) {
+    bytes
+        .clear()
+        .number(listCount)
+        .number(regionCount)
+        .number(poolAt)
+        .number(out.position() - poolAt);
+    bytes.number(parts.details().byteSize()).number(parts.beyond().byteSize());
+    out.write(parts.details());
+    out.write(parts.beyond());
+    long endAt = out.position();
+    long binsAt = writeUnlessWritten(key.family(), listCount, parts.bins());
+    bytes.number(endAt - binsAt).number(parts.bins().byteSize()).raw(parts.tables());
     sections.add(
         new SectionWriter.Name(key.track(), SECTION),
         key.family(),
         key.sample(),
-        lastSample,
+        last,
         bytes.segment());
   }
 
-  private int writeTable(LongArrayList[] columns) {
-    bytes.clear();
-    tables.takeTable(columns);
-    out.write(bytes.segment());
-    return bytes.size();
-  }
-
-  private long writeUnlessWritten(byte[] binTable) {
-    // Constant columns read the same for any number of rows.
-    ByteString content =
-        ByteString.copyFromUtf8(sizes.size() + " ").concat(ByteString.copyFrom(binTable));
+  private long writeUnlessWritten(int itsFamily, int rows, MemorySegment binTable) {
+    if (itsFamily != family) {
+      family = itsFamily;
+      binTables.clear();
+    }
+    var content = new Table(rows, ByteString.copyFrom(binTable.toArray(BYTE)));
     Long written = binTables.get(content);
     if (written != null) {
       return written;

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,32 @@ class RegionFilesTest {
     assertFalse(new String(bytes, StandardCharsets.ISO_8859_1).contains("gone"));
     assertTrue(
         RegionFiles.merge(List.of(file), 0, Candidate.KEYS, (_, _, _) -> false, store).isEmpty());
+  }
+
+  @Test
+  void mergeKeepsFullBlocksOnlyIfAllOfThemIsRetained() {
+    List<List<Region>> samples =
+        IntStream.range(0, 3)
+            .mapToObj(
+                id ->
+                    IntStream.range(0, 20_000)
+                        .mapToObj(i -> region(i, i + 9, "s" + id + "." + i % 7))
+                        .toList())
+            .toList();
+    StoredFile file = build(samples);
+
+    StoredFile merged =
+        store.open(
+            RegionFiles.merge(
+                    List.of(file), 0, Candidate.KEYS, (_, sample, _) -> sample != 1, store)
+                .orElseThrow());
+
+    assertEquals(
+        Stream.of(samples.getFirst(), samples.getLast())
+            .flatMap(List::stream)
+            .map(Region::name)
+            .toList(),
+        column(scan(merged, 3, listing(Field.NAME)), 0));
   }
 
   @Test
