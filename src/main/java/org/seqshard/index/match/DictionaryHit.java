@@ -55,9 +55,14 @@ final class DictionaryHit {
     return anchor() != offset;
   }
 
+  /** Its span is a carrier's last that begins at or before this offset. */
+  int spanOffset() {
+    return shifting == null ? offset : shifting.offset() - 1;
+  }
+
   /** Where it starts in a lane that carries it. */
   int position(Positions positions, int lane) {
-    return offset + positions.shift(lane, shifting == null ? offset : shifting.offset() - 1);
+    return offset + positions.shift(positions.span(lane, spanOffset()));
   }
 
   boolean isRuledOut() {

@@ -37,7 +37,6 @@ final class Expander {
   private final List<Pattern> patterns;
   private final @Nullable Matcher[] matchers;
   private final Verdicts verdicts;
-  private final long[] samples;
   private final HitOutput output;
   private final Cancellation cancellation;
   private final Prefetch prefetch = new Prefetch();
@@ -54,7 +53,6 @@ final class Expander {
     this.patterns = patterns;
     this.matchers = new Matcher[patterns.size()];
     this.verdicts = verdicts;
-    this.samples = verdicts.samples();
     this.output = output;
     this.cancellation = cancellation;
     this.settler = new Settler(output, prefetch);
@@ -162,13 +160,13 @@ final class Expander {
       }
     }
     for (Block block : family.text().blocks()) {
-      var visit = new BlockVisit(candidates.key(), block, samples);
+      var visit = new BlockVisit(candidates.key(), block);
       for (Site site : sites) {
         settler.add(site, visit);
       }
       if (!longCandidates.isEmpty()) {
         new LongMatches(family.dictionary(), visit, candidates.verdicts(), output)
-            .finish(longCandidates, cancellation);
+            .finish(longCandidates, verdicts.samples(), cancellation);
       }
     }
   }

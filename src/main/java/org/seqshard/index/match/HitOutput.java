@@ -15,9 +15,8 @@ import org.seqshard.index.range.BinRange;
 import org.seqshard.index.regions.Partners;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.regions.RegionLookups;
-import org.seqshard.index.text.Block;
+import org.seqshard.index.text.LaneBitmap;
 import org.seqshard.index.text.Lanes;
-import org.seqshard.index.text.Roster;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Filter;
 import org.seqshard.wire.Output;
@@ -44,9 +43,11 @@ final class HitOutput {
   private final HitRow row = new HitRow();
   private final boolean tellsSequences;
   private final boolean tellsMismatches;
-  private final long[] carrying = Roster.noLanes(Block.MAX_LANES);
-  private final long[] atEdge = Roster.noLanes(Block.MAX_LANES);
-  private final long[] facing = Roster.noLanes(Block.MAX_LANES);
+  private final long[] samples;
+  private final Ownership ownership;
+  private final LaneBitmap carrying = new LaneBitmap();
+  private final LaneBitmap facing = new LaneBitmap();
+  private final LaneBitmap passing = new LaneBitmap();
   private @Nullable RegionIndex regions;
 
   // Most counts need none of these, and making them would take longer than a single-copy census.
@@ -60,6 +61,8 @@ final class HitOutput {
     this.cancellation = cancellation;
     this.scan = scan;
     this.sink = sink;
+    this.samples = samples;
+    this.ownership = new Ownership(samples);
     this.tellsSequences = reads(scan, Field.SEQUENCE);
     this.tellsMismatches = reads(scan, Field.MISMATCHES);
     this.counts = SampleCounts.canServe(scan) ? new SampleCounts(scan, samples, sink) : null;
@@ -121,77 +124,76 @@ final class HitOutput {
 
   /** Adds a hit of the lanes that follow the dictionary there, but for those in some sets. */
   void addAllBut(DictionaryHit hit, BlockVisit visit, IntArrayList lacking) {
-    System.arraycopy(visit.selected(), 0, carrying, 0, visit.words);
+    carrying.set(visit.core(hit.anchor()).lanes());
+    if (carrying.isEmpty()) {
+      return;
+    }
     for (int i = 0; i < lacking.size(); i++) {
       visit.sets.remove(lacking.get(i), carrying);
     }
-    if (visit.keepCore(hit.anchor(), carrying)) {
-      addCarriers(hit, visit, carrying);
-    }
+    ownership.keepReporting(hit, visit, carrying);
+    addReported(hit, visit, carrying);
   }
 
   /** Adds a hit of the lanes in a set. */
   void addSet(DictionaryHit hit, BlockVisit visit, int set) {
     visit.sets.read(set, carrying);
-    if (visit.keepCore(hit.anchor(), carrying)) {
-      addCarriers(hit, visit, carrying);
-    }
+    carrying.and(visit.core(hit.anchor()).lanes());
+    ownership.keepReporting(hit, visit, carrying);
+    addReported(hit, visit, carrying);
   }
 
-  /** Adds a hit of selected lanes that have it in their core. The bitmap may be changed. */
-  void addCarriers(DictionaryHit hit, BlockVisit visit, long[] lanes) {
-    if (visit.takeEdges(hit.anchor(), lanes, atEdge)) {
-      Carriers.keepReporting(hit, visit, atEdge);
-      for (int word = 0; word < visit.words; word++) {
-        lanes[word] |= atEdge[word];
-      }
-    }
+  /** Adds a hit of those lanes that the scan selects, of some that report it. */
+  void addReported(DictionaryHit hit, BlockVisit visit, LaneBitmap lanes) {
     if (counts != null
         && !counts.isByStrand()
-        && hit.onPlus == Verdict.YES
-        && hit.onMinus == Verdict.YES) {
-      visit.count(lanes, counts.of(hit, Strand.PLUS), 1);
-    } else {
-      addByStrand(hit, visit, lanes);
+        && hit.onPlus == hit.onMinus
+        && hit.onPlus.unsure() == null) {
+      addPassing(hit, visit, lanes, false);
+      return;
     }
-  }
-
-  private void addByStrand(DictionaryHit hit, BlockVisit visit, long[] lanes) {
-    for (int side = 0; side < 2; side++) {
+    for (int side = 0; side < 2 && !lanes.isEmpty(); side++) {
       boolean flipped = side == 1;
-      Strand strand = hit.strand(flipped);
-      Verdict verdict = hit.verdict(strand);
-      if (verdict == Verdict.NO || !visit.facing(lanes, flipped, facing)) {
-        continue;
-      }
-      long[] passing = verdict == Verdict.YES ? facing : visit.among(facing, verdict.passing());
-      if (counts != null) {
-        visit.count(passing, counts.of(hit, strand), 1);
-      } else {
-        locate(hit, visit, passing, flipped, false);
-      }
-      long[] unsure = verdict.unsure();
-      if (unsure != null) {
-        locate(hit, visit, visit.among(facing, unsure), flipped, true);
+      Verdict verdict = hit.verdict(hit.strand(flipped));
+      if (verdict != Verdict.NO && visit.facing(lanes, flipped, facing)) {
+        addPassing(hit, visit, facing, flipped);
+        long[] unsure = verdict.unsure();
+        if (unsure != null && visit.among(facing, unsure, passing)) {
+          locate(hit, visit, flipped, true);
+        }
       }
     }
   }
 
-  private void locate(
-      DictionaryHit hit, BlockVisit visit, long[] lanes, boolean flipped, boolean tests) {
-    for (int word = 0; word < visit.words; word += Carriers.WORDS) {
-      carriers().locate(hit, visit, lanes, word, flipped);
+  private void addPassing(DictionaryHit hit, BlockVisit visit, LaneBitmap lanes, boolean flipped) {
+    Strand strand = hit.strand(flipped);
+    Verdict verdict = hit.verdict(strand);
+    if (counts != null && verdict == Verdict.YES) {
+      visit.block.roster().samplesOf(lanes, counts.of(hit, strand));
+    } else if (visit.among(lanes, verdict == Verdict.YES ? samples : verdict.passing(), passing)) {
+      if (counts != null) {
+        visit.block.roster().samplesOf(passing, counts.of(hit, strand));
+      } else {
+        locate(hit, visit, flipped, false);
+      }
+    }
+  }
+
+  /** Adds the lanes in {@link #passing}, after a test of each if asked. */
+  private void locate(DictionaryHit hit, BlockVisit visit, boolean flipped, boolean tests) {
+    for (int word = passing.firstWord(); word < passing.endWord(); word += Carriers.WORDS) {
+      carriers().locate(hit, visit.block, passing, word, flipped);
       if (carriers().size > 0) {
         addLocated(hit, hit.strand(flipped), visit, carriers(), tests);
       }
     }
   }
 
-  /** Adds a match that its bin {@link Carriers#reports}, if it passes the filter. */
+  /** Adds a match that its bin {@link Ownership#reports}, if it passes the filter. */
   void addRow(DictionaryHit hit, BlockVisit visit, int lane, int position) {
     Strand strand = hit.strand(visit.block.lanes().flipped(lane));
     if (hit.verdict(strand) != Verdict.NO) {
-      carriers().locate(hit, visit, lane, position);
+      carriers().locate(hit, visit.block, lane, position);
       addLocated(hit, strand, visit, carriers(), hit.verdict(strand) != Verdict.YES);
     }
   }

@@ -1,8 +1,5 @@
 package org.seqshard.index.match;
 
-import com.carrotsearch.hppc.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -11,24 +8,24 @@ import org.seqshard.index.dna.Bases;
 import org.seqshard.index.text.Cover;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.EditTable;
-import org.seqshard.index.text.Roster;
-import org.seqshard.index.text.TiledBin;
+import org.seqshard.index.text.LaneBitmap;
+import org.seqshard.index.text.LaneText;
+import org.seqshard.index.text.Positions;
 
 /**
  * Finishes patterns that outrun a window, in one block. Bins that follow the dictionary without an
- * edit for the whole pattern share one comparison. The others are decoded.
+ * edit for the whole pattern share one comparison. The others are compared one by one.
  */
 final class LongMatches {
   /** A candidate: where the probe of a pattern may start. */
   record Probed(Matcher matcher, int offset) {}
 
-  /** The lanes that are left to compare one by one, as a bitmap. */
-  private record Open(Probed probed, long[] lanes) {}
-
   private final Dictionary dictionary;
   private final BlockVisit visit;
   private final FamilyVerdicts verdicts;
   private final HitOutput output;
+  private final LaneBitmap steady = new LaneBitmap();
+  private final LaneBitmap others = new LaneBitmap();
 
   LongMatches(Dictionary dictionary, BlockVisit visit, FamilyVerdicts verdicts, HitOutput output) {
     this.dictionary = dictionary;
@@ -37,41 +34,45 @@ final class LongMatches {
     this.output = output;
   }
 
-  void finish(List<Probed> candidates, Cancellation cancellation) {
-    List<Open> open = new ArrayList<>();
-    long[] anyOpen = Roster.noLanes(visit.block.size());
+  /** The scan's samples are a bitmap of ids. */
+  void finish(List<Probed> candidates, long[] samples, Cancellation cancellation) {
+    var selected = new LaneBitmap();
+    selected.fill(visit.block.size());
+    visit.block.roster().keep(samples, selected);
+    Positions positions = visit.block.positions();
     for (Probed probed : candidates) {
-      long[] lanes = takeSteady(probed);
-      open.add(new Open(probed, lanes));
-      Arrays.setAll(anyOpen, word -> anyOpen[word] | lanes[word]);
-    }
-    int lane = -1;
-    for (TiledBin bin : visit.block.decode(wanted -> has(anyOpen, wanted))) {
       cancellation.check();
-      do {
-        lane++;
-      } while (!has(anyOpen, lane) || !visit.block.has(lane));
-      for (Open candidate : open) {
-        if (has(candidate.lanes(), lane)) {
-          compareBin(candidate.probed(), bin, lane);
+      steady.set(selected);
+      addSteady(probed);
+      others.set(selected);
+      others.andNot(steady);
+      int piece = dictionary.pieceStart(probed.offset());
+      for (int lane = others.next(0); lane >= 0; lane = others.next(lane + 1)) {
+        if (positions.beginsWithin(lane, piece, probed.offset())) {
+          compareLane(probed, lane);
         }
       }
     }
   }
 
-  private static boolean has(long[] lanes, int lane) {
-    return (lanes[lane >>> 6] >>> lane & 1) != 0;
-  }
-
-  /** Deals with the selected lanes that read as the dictionary does, and returns the others. */
-  private long[] takeSteady(Probed probed) {
+  /** Keeps as {@link #steady} the lanes that read as the dictionary does, and adds their hit. */
+  private void addSteady(Probed probed) {
     Matcher matcher = probed.matcher();
     int first = probed.offset() - matcher.pattern().probeOffset();
     int end = first + matcher.pattern().sets().length;
-    long[] others = visit.selected().clone();
-    long[] steady = others.clone();
-    if (first < 0 || !keepFollowing(first, end - Bases.WINDOW, steady)) {
-      return others;
+    if (first < 0) {
+      steady.clear(0);
+    }
+    for (int offset = first; offset <= end - Bases.WINDOW && !steady.isEmpty(); ) {
+      Cover core = visit.core(offset);
+      steady.and(core.lanes());
+      if (core.flagged()) {
+        steady.andNot(visit.edges(offset).lanes());
+      }
+      offset = core.flagged() ? Math.min(core.end(), visit.edges(offset).end()) : core.end();
+    }
+    if (steady.isEmpty()) {
+      return;
     }
     EditTable edits = visit.edits;
     for (int i = edits.first(first); i < edits.size() && edits.offset(edits.entry(i)) < end; i++) {
@@ -79,42 +80,26 @@ final class LongMatches {
         visit.sets.remove(edits.carriers(edits.entry(i)), steady);
       }
     }
-    Arrays.setAll(others, word -> others[word] ^ steady[word]);
     DictionaryHit hit = compare(matcher, first, at -> dictionary.window(first + at));
     if (hit != null) {
-      output.addCarriers(hit, visit, steady);
+      output.addReported(hit, visit, steady);
     }
-    return others;
   }
 
-  /** Keeps the lanes whose core has, at no edge, the offsets from one to another, both included. */
-  private boolean keepFollowing(int first, int last, long[] lanes) {
-    long[] atEdge = new long[lanes.length];
-    for (int offset = first; offset <= last; ) {
-      if (!visit.keepCore(offset, lanes)) {
-        return false;
-      }
-      var _ = visit.takeEdges(offset, lanes, atEdge);
-      Cover core = visit.core();
-      offset = core.flagged() ? Math.min(core.end(), visit.edges().end()) : core.end();
-    }
-    return true;
-  }
-
-  private void compareBin(Probed probed, TiledBin bin, int lane) {
+  private void compareLane(Probed probed, int lane) {
     Matcher matcher = probed.matcher();
-    var probePositions = new IntArrayList(1);
-    bin.positionsOf(probed.offset(), probePositions::add);
-    for (int i = 0; i < probePositions.size(); i++) {
-      int position = probePositions.get(i) - matcher.pattern().probeOffset();
-      if (Carriers.reports(visit.block.lanes(), lane, position, matcher.pattern())) {
-        DictionaryHit hit =
-            compare(matcher, probed.offset(), at -> bin.window(dictionary, position + at));
-        if (hit != null) {
-          output.addRow(hit, visit, lane, position);
-        }
-      }
-    }
+    var text = new LaneText(visit.block, dictionary, lane);
+    text.positionsOf(
+        probed.offset(),
+        probePosition -> {
+          int position = probePosition - matcher.pattern().probeOffset();
+          if (Ownership.reports(visit.block.lanes(), lane, position, matcher.pattern())) {
+            DictionaryHit hit = compare(matcher, probed.offset(), at -> text.window(position + at));
+            if (hit != null) {
+              output.addRow(hit, visit, lane, position);
+            }
+          }
+        });
   }
 
   /** The hit, if the text matches whose windows come by their place in the pattern. */

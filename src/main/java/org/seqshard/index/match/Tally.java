@@ -1,13 +1,14 @@
 package org.seqshard.index.match;
 
 import org.jspecify.annotations.Nullable;
+import org.seqshard.index.text.Roster;
 
 /**
  * Counts by sample id, added to 64 samples at a time. A count is one number for its word of ids,
  * plus a byte of its own, so eight additions count a hit in any of the 64, without a branch. Full
  * bytes spill into longs.
  */
-final class Tally {
+final class Tally implements Roster.Words {
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final int MOST_IN_A_BYTE = 255;
 
@@ -19,7 +20,9 @@ final class Tally {
   /** For each word of ids, eight words of which the nth counts bit n of each of its bytes. */
   private final long[] bytes;
 
+  /** For each word of ids, at least the greatest of its bytes, and 0 only if it never had any. */
   private final int[] additions;
+
   private long @Nullable [] spilled;
 
   /** Takes counts of any sample, but lists only those in this bitmap of ids. */
@@ -30,33 +33,26 @@ final class Tally {
     additions = new int[selected.length];
   }
 
-  /** Adds a number from -255 to 255 for each sample in a word of a bitmap of ids. */
-  void add(int word, long samples, int times) {
-    if (word >= shared.length) {
+  /** Adds one for each sample in a word of a bitmap of ids. */
+  @Override
+  public void add(int word, long samples) {
+    if (word >= shared.length || (samples & selected[word]) == 0) {
       return;
     }
-    if (samples == -1) {
-      shared[word] += times;
-    } else if (times > 0) {
-      addBytes(word, samples, times);
-    } else {
-      shared[word] += times;
-      addBytes(word, ~samples, -times);
+    if ((selected[word] & ~samples) == 0) {
+      shared[word]++;
+      return;
+    }
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      bytes[word * Byte.SIZE + bit] += samples >>> bit & LOW_BITS;
+    }
+    if (++additions[word] == MOST_IN_A_BYTE) {
+      spill(word);
     }
   }
 
   void add(int sample) {
-    add(sample >>> 6, 1L << sample, 1);
-  }
-
-  private void addBytes(int word, long samples, int times) {
-    if (additions[word] + times > MOST_IN_A_BYTE) {
-      spill(word);
-    }
-    additions[word] += times;
-    for (int bit = 0; bit < Byte.SIZE; bit++) {
-      bytes[word * Byte.SIZE + bit] += (samples >>> bit & LOW_BITS) * times;
-    }
+    add(sample >>> 6, 1L << sample);
   }
 
   private void spill(int word) {
@@ -69,7 +65,7 @@ final class Tally {
     for (int bit = 0; bit < Byte.SIZE; bit++) {
       bytes[word * Byte.SIZE + bit] = 0;
     }
-    additions[word] = 0;
+    additions[word] = 1;
   }
 
   private long recent(int sample) {

@@ -17,7 +17,8 @@ public final class Block {
   private static final int EDITS_COLUMN = SETS_COLUMN + 1;
   private static final int CORE_COLUMN = EDITS_COLUMN + EditTable.COLUMNS;
   private static final int EDGES_COLUMN = CORE_COLUMN + Cover.COLUMNS;
-  private static final int POSITIONS_COLUMN = EDGES_COLUMN + Cover.COLUMNS;
+  private static final int ROUGH_COLUMN = EDGES_COLUMN + Cover.COLUMNS;
+  private static final int POSITIONS_COLUMN = ROUGH_COLUMN + Cover.COLUMNS;
   private static final int LANES_COLUMN = POSITIONS_COLUMN + Positions.COLUMNS;
 
   private final int key;
@@ -38,11 +39,6 @@ public final class Block {
 
   static void fetchHeaders(Part part, Prefetch prefetch) {
     part.fetchHeaders(EDGES_COLUMN, prefetch);
-  }
-
-  /** Asks for what {@link #lanes} and {@link #positions} need first. */
-  public void fetchAllHeaders(Prefetch prefetch) {
-    part.fetchHeaders(LANES_COLUMN + Lanes.COLUMNS, prefetch);
   }
 
   Part part() {
@@ -80,9 +76,14 @@ public final class Block {
     return new Cover(part, CORE_COLUMN, sets);
   }
 
-  /** A new reader of those among them where only its position tells whether it does. */
+  /** A new reader of those among them where it depends on the match whether it does. */
   public Cover edges() {
     return new Cover(part, EDGES_COLUMN, sets);
+  }
+
+  /** A new reader of those edges at which only the bin's position tells. */
+  public Cover roughEdges() {
+    return new Cover(part, ROUGH_COLUMN, sets);
   }
 
   public Positions positions() {
@@ -101,21 +102,18 @@ public final class Block {
 
   /** The bins of the wanted lanes, in their order. One pass over the block serves them all. */
   public List<TiledBin> decode(IntPredicate wantedLane) {
-    long[] wanted = Roster.noLanes(size());
-    int count = 0;
+    var wanted = new LaneBitmap();
+    wanted.clear(sets.words());
     for (int lane = 0; lane < size(); lane++) {
       if (wantedLane.test(lane) && has(lane)) {
-        Bits.flip(wanted, lane);
-        count++;
+        wanted.flip(lane);
       }
     }
-    List<TiledBin> bins = new ArrayList<>(count);
-    if (count > 0) {
+    List<TiledBin> bins = new ArrayList<>();
+    if (!wanted.isEmpty()) {
       var carried = new CarriedEdits(edits, sets, wanted, size());
-      for (int lane = 0; lane < size(); lane++) {
-        if (Bits.get(wanted, lane)) {
-          bins.add(bin(lane, carried.of(lane)));
-        }
+      for (int lane = wanted.next(0); lane >= 0; lane = wanted.next(lane + 1)) {
+        bins.add(bin(lane, carried.of(lane)));
       }
     }
     return bins;
@@ -124,11 +122,18 @@ public final class Block {
   private TiledBin bin(int lane, Edit[] byOffset) {
     Bin bin = lanes().bin(lane);
     int[] gaps = lanes().gaps(lane);
-    long[] spans = positions().spans(lane, gaps, (int) (bin.textEnd() - bin.textStart()));
+    Positions at = positions();
+    long[] spans =
+        Positions.spans(at.spanStarts(lane), gaps, (int) (bin.textEnd() - bin.textStart()));
     long[] order = new long[byOffset.length];
-    for (int i = 0; i < order.length; i++) {
+    for (int i = 0, shift = 0, spanEnd = 0; i < order.length; i++) {
       int offset = byOffset[i].offset();
-      order[i] = (long) (offset + positions().shift(lane, offset - 1)) << Integer.SIZE | i;
+      if (offset > spanEnd) {
+        int span = at.span(lane, offset - 1);
+        shift = at.shift(span);
+        spanEnd = at.nextOffset(lane, span);
+      }
+      order[i] = (long) (offset + shift) << Integer.SIZE | i;
     }
     Arrays.sort(order);
     Edit[] byPosition = new Edit[order.length];

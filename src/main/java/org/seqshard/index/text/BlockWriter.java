@@ -15,8 +15,9 @@ import org.seqshard.index.dna.Bin;
  * sets       see {@link LaneSetWriter}
  * edits      see {@link EditTableWriter}
  * core       the starts at which a bin may own a match of up to 32 bases, flagged where any is in
- * edges      those of them that lie before the bin, or within 31 bases of its end or of a gap; both
- *            as in {@link CoverWriter}
+ * edges      those of them that lie before the bin, or within 31 bases of its end or of a gap
+ * rough edges  those, but for the smooth ones: the ends of a long bin that lie well within a span;
+ *            all three as in {@link CoverWriter}
  * spans      see {@link Positions}
  * holes, ordinals, chrom numbers, chrom lengths, starts, lengths, flipped   for each lane
  * gap ends   for each lane, where its part of the next column ends
@@ -63,24 +64,32 @@ final class BlockWriter {
     edits.write(binOfLane, sets, part);
     var core = new CoverWriter();
     var edges = new CoverWriter();
+    var rough = new CoverWriter();
     for (int lane = 0; lane < binOfLane.length; lane++) {
       if (binOfLane[lane] >= 0) {
-        addLane(lane, bins.get(binOfLane[lane]), core, edges);
+        addLane(lane, bins.get(binOfLane[lane]), core, edges, rough);
       }
     }
     core.write(binOfLane.length, sets, part);
     edges.write(binOfLane.length, sets, part);
+    rough.write(binOfLane.length, sets, part);
     var positions = new Positions.Writer(part);
     Arrays.stream(binOfLane).forEach(b -> positions.add(b < 0 ? new long[0] : bins.get(b).spans));
     writeBins(binOfLane, part);
     return part;
   }
 
-  private static void addLane(int lane, TiledBin bin, CoverWriter core, CoverWriter edges) {
-    TiledBin.Offsets edge =
+  private static void addLane(
+      int lane, TiledBin bin, CoverWriter core, CoverWriter edges, CoverWriter roughEdges) {
+    TiledBin.Offsets smooth =
         (from, to) -> {
           edges.add(lane, from, to);
           core.flag(from, to);
+        };
+    TiledBin.Offsets rough =
+        (from, to) -> {
+          smooth.add(from, to);
+          roughEdges.add(lane, from, to);
         };
     int first = bin.ownedStart() - OVERHANG;
     int end = bin.ownedEnd();
@@ -91,16 +100,26 @@ final class BlockWriter {
       int from = (int) (stretches.get(i) >>> Integer.SIZE);
       // A cover would join the two, and a long match would seem to run through.
       if (from == previousEnd) {
-        edge.add(from, from + 1);
+        rough.add(from, from + 1);
       }
       previousEnd = (int) stretches.get(i);
       core.add(lane, from, previousEnd);
     }
-    bin.anchors(first, bin.ownedStart(), edge);
+    bin.anchors(first, bin.ownedStart(), isSmooth(bin, bin.ownedStart()) ? smooth : rough);
     for (int gap = 0; gap < bin.gaps.length; gap += 2) {
-      bin.anchors(Math.max(first, bin.gaps[gap] - OVERHANG), Math.min(end, bin.gaps[gap]), edge);
+      bin.anchors(Math.max(first, bin.gaps[gap] - OVERHANG), Math.min(end, bin.gaps[gap]), rough);
     }
-    bin.anchors(Math.max(first, end - OVERHANG), end, edge);
+    bin.anchors(Math.max(first, end - OVERHANG), end, isSmooth(bin, end) ? smooth : rough);
+  }
+
+  /**
+   * Whether offsets stand for positions in all windows that cross one of a bin's ends, and no other
+   * edge is among them. A span may end with 32 inserted letters.
+   */
+  private static boolean isSmooth(TiledBin bin, int end) {
+    return bin.ownedEnd() - bin.ownedStart() > 2 * Bases.WINDOW
+        && end >= OVERHANG
+        && bin.hasSpanOver(end - OVERHANG, end + 2 * Bases.WINDOW);
   }
 
   /** A hole repeats the first bin, so that it widens no column. */

@@ -8,8 +8,7 @@ final class CarriedEdits {
   private final int[] ends;
   private final int[] carried;
 
-  /** The wanted lanes are a bitmap. */
-  CarriedEdits(EditTable table, LaneSets sets, long[] wanted, int lanes) {
+  CarriedEdits(EditTable table, LaneSets sets, LaneBitmap wanted, int lanes) {
     edits = new Edit[table.size()];
     ends = new int[lanes];
     var carriers = new IntArrayList();

@@ -1,7 +1,5 @@
 package org.seqshard.index.text;
 
-import java.util.Arrays;
-
 /**
  * Reads what {@link CoverWriter} wrote: which lanes of a block follow the dictionary at an offset,
  * their edits aside. It stays at one segment, and moves forward at least cost. Not thread-safe.
@@ -15,7 +13,7 @@ public final class Cover {
   private final LaneSets sets;
   private final int offsetShift;
   private final Packed events;
-  private final long[] lanes;
+  private final LaneBitmap lanes = new LaneBitmap();
 
   // The current segment: its event, its offsets, and whether it is flagged.
   private int event = -1;
@@ -27,18 +25,22 @@ public final class Cover {
     this.sets = sets;
     this.offsetShift = (int) part.constant(firstColumn);
     this.events = part.column(firstColumn + 1);
-    this.lanes = new long[sets.words()];
+    lanes.clear(sets.words());
   }
 
   public void fetch(Prefetch prefetch) {
     events.fetchAll(prefetch);
   }
 
-  /** Moves to the segment that has an offset, and says whether that is another. */
-  public boolean moveTo(int offset) {
-    if (offset >= start && offset < end) {
-      return false;
+  /** Moves to the segment that has an offset. */
+  public Cover at(int offset) {
+    if (offset < start || offset >= end) {
+      moveTo(offset);
     }
+    return this;
+  }
+
+  private void moveTo(int offset) {
     boolean ahead = offset >= end;
     int target =
         events.floor(ahead ? event + 1 : 0, events.size(), ((offset + 1L) << offsetShift) - 1);
@@ -50,7 +52,7 @@ public final class Cover {
     if (from > known) {
       sets.read(code(from), lanes);
     } else if (from < 0) {
-      Arrays.fill(lanes, 0);
+      lanes.clear(sets.words());
     }
     for (int next = from + 1; next <= target; next++) {
       sets.toggle(code(next), lanes);
@@ -59,7 +61,6 @@ public final class Cover {
     start = target < 0 ? 0 : offset(target);
     end = target + 1 < events.size() ? offset(target + 1) : Integer.MAX_VALUE;
     flagged = target >= 0 && (events.get(target) & FLAGGED) != 0;
-    return true;
   }
 
   private int code(int event) {
@@ -70,8 +71,8 @@ public final class Cover {
     return (int) (events.get(event) >>> offsetShift);
   }
 
-  /** The segment's lanes, as a bitmap that the caller must not change. */
-  public long[] lanes() {
+  /** The segment's lanes, which the caller must not change. */
+  public LaneBitmap lanes() {
     return lanes;
   }
 

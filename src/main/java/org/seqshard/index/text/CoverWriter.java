@@ -70,10 +70,10 @@ final class CoverWriter {
       if (changed.isEmpty() && wasFlagged == (flagDepth > 0)) {
         continue;
       }
+      Arrays.sort(changed.buffer, 0, changed.size());
       sinceWhole += EVENT_BYTES + sets.bytes(changed.size());
       boolean whole = sinceWhole >= sets.bytes(members);
-      long code =
-          whole ? sets.store(inside, members) : sets.code(changed.buffer, 0, changed.size());
+      long code = whole ? sets.code(inside, members) : sets.code(changed.buffer, 0, changed.size());
       long event =
           code << Cover.FLAG_BITS | (whole ? Cover.WHOLE : 0) | (flagDepth > 0 ? Cover.FLAGGED : 0);
       sinceWhole = whole ? 0 : sinceWhole;

@@ -35,6 +35,12 @@ public final class Dictionary {
     return chunkAt(offset).window(offset);
   }
 
+  /** The first offset of the piece that has an offset. */
+  public int pieceStart(int offset) {
+    Packed bounds = chunkAt(offset).bounds();
+    return bounds.getInt(bounds.floor(0, bounds.size(), offset));
+  }
+
   public void fetchWindow(int offset, Prefetch prefetch) {
     chunkAt(offset).fetchWindow(offset, prefetch);
   }

@@ -55,7 +55,7 @@ final class LaneSetWriter {
     size += count;
   }
 
-  /** The code of the set of some lanes in an array, from one index up to another. */
+  /** The code of the set of the ascending lanes in an array, from one index up to another. */
   int code(int[] members, int from, int to) {
     return to - from == 1 ? members[from] : store(members, from, to);
   }
@@ -77,8 +77,17 @@ final class LaneSetWriter {
     return code;
   }
 
-  /** Writes a bitmap that has so many lanes set, and returns its code. */
-  int store(long[] bitmap, int members) {
+  /** The code of a bitmap that has so many lanes set. */
+  int code(long[] bitmap, int members) {
+    for (int word = 0; members == 1; word++) {
+      if (bitmap[word] != 0) {
+        return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
+      }
+    }
+    return store(bitmap, members);
+  }
+
+  private int store(long[] bitmap, int members) {
     int code = nextCode();
     int listed = Math.min(members, lanes - members);
     if (width * listed >= bitmapBytes) {

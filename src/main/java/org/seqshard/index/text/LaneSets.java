@@ -3,11 +3,11 @@ package org.seqshard.index.text;
 import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
+import org.seqshard.index.spill.Bisect;
 
 /**
  * Reads the sets of a block's lanes that {@link LaneSetWriter} wrote. A set is known by its code.
- * Bitmaps of lanes have at least {@link #words} words. Not thread-safe.
+ * Not thread-safe.
  */
 public final class LaneSets {
   // How a stored set lists its lanes.
@@ -23,7 +23,7 @@ public final class LaneSets {
   private final int words;
   private final int width;
   private final int numberMask;
-  private long[] scratch = {};
+  private final LaneBitmap aside = new LaneBitmap();
 
   LaneSets(Part part, int column, int lanes) {
     this.part = part;
@@ -40,6 +40,7 @@ public final class LaneSets {
     return lanes <= 1 << Byte.SIZE ? 1 : 2;
   }
 
+  /** The length of a bitmap of lanes. */
   public int words() {
     return words;
   }
@@ -61,8 +62,11 @@ public final class LaneSets {
     return start + code - lanes;
   }
 
-  /** Checks a stored set, and returns its head. */
+  /** Checks a set, and returns its head. A single lane is a list of one. */
   private int head(int code) {
+    if (code < lanes) {
+      return 1 << FORM_BITS | MEMBERS;
+    }
     int head = (int) bytes(code, width) & numberMask;
     int bytes = form(head) == BITMAP ? Math.ceilDiv(lanes, Byte.SIZE) : width * listed(head);
     part.check(place(code), place(code) + width + bytes - 1);
@@ -78,99 +82,96 @@ public final class LaneSets {
   }
 
   private int lane(int code, int index) {
-    return (int) body.get(LONG, place(code) + (long) width * (index + 1)) & numberMask;
+    return code < lanes
+        ? code
+        : (int) body.get(LONG, place(code) + (long) width * (index + 1)) & numberMask;
   }
 
-  /** Fills a bitmap with a set. */
-  public void read(int code, long[] bitmap) {
-    if (code < lanes) {
-      Arrays.fill(bitmap, 0, words, 0);
-      Bits.flip(bitmap, code);
+  /** Makes a bitmap that of a set. */
+  public void read(int code, LaneBitmap bitmap) {
+    read(code, head(code), bitmap);
+  }
+
+  private void read(int code, int head, LaneBitmap bitmap) {
+    if (form(head) == MEMBERS) {
+      bitmap.clear(words);
     } else {
-      read(code, head(code), bitmap);
+      bitmap.fill(lanes);
+    }
+    if (form(head) != BITMAP) {
+      flipListed(code, head, bitmap);
+      return;
+    }
+    long at = place(code) + width;
+    for (int word = 0; word < words; word++) {
+      bitmap.words[word] &= body.get(LONG, at + (long) Long.BYTES * word);
     }
   }
 
-  private void read(int code, int head, long[] bitmap) {
-    if (form(head) == BITMAP) {
-      long at = place(code) + width;
-      for (int word = 0; word < words; word++) {
-        bitmap[word] = body.get(LONG, at + (long) Long.BYTES * word);
-      }
-    } else {
-      Arrays.fill(bitmap, 0, words, form(head) == OTHERS ? -1 : 0);
-      for (int i = 0; i < listed(head); i++) {
-        Bits.flip(bitmap, lane(code, i));
-      }
+  private void flipListed(int code, int head, LaneBitmap bitmap) {
+    int count = listed(head);
+    if (count > 0) {
+      bitmap.widen(lane(code, 0) >>> 6, (lane(code, count - 1) >>> 6) + 1);
     }
-    bitmap[words - 1] &= -1L >>> -lanes;
-  }
-
-  private long[] readAside(int code, int head) {
-    if (scratch.length == 0) {
-      scratch = new long[words];
+    for (int i = 0; i < count; i++) {
+      Bits.flip(bitmap.words, lane(code, i));
     }
-    read(code, head, scratch);
-    return scratch;
   }
 
   /** Flips a set's lanes in a bitmap. */
-  void toggle(int code, long[] bitmap) {
-    if (code < lanes) {
-      Bits.flip(bitmap, code);
-      return;
-    }
+  void toggle(int code, LaneBitmap bitmap) {
     int head = head(code);
     if (form(head) == MEMBERS) {
-      for (int i = 0; i < listed(head); i++) {
-        Bits.flip(bitmap, lane(code, i));
-      }
-      return;
-    }
-    long[] set = readAside(code, head);
-    for (int word = 0; word < words; word++) {
-      bitmap[word] ^= set[word];
+      flipListed(code, head, bitmap);
+    } else {
+      read(code, head, aside);
+      bitmap.xor(aside);
     }
   }
 
   /** Clears a set's lanes in a bitmap. */
-  public void remove(int code, long[] bitmap) {
-    if (code < lanes) {
-      Bits.clear(bitmap, code);
-      return;
-    }
+  public void remove(int code, LaneBitmap bitmap) {
     int head = head(code);
     if (form(head) == MEMBERS) {
       for (int i = 0; i < listed(head); i++) {
-        Bits.clear(bitmap, lane(code, i));
+        Bits.clear(bitmap.words, lane(code, i));
       }
-      return;
-    }
-    long[] set = readAside(code, head);
-    for (int word = 0; word < words; word++) {
-      bitmap[word] &= ~set[word];
+    } else {
+      read(code, head, aside);
+      bitmap.andNot(aside);
     }
   }
 
-  /** Lists the lanes of a set that are also in a bitmap, ascending, and returns how many. */
-  public int list(int code, long[] among, int[] target) {
-    if (code < lanes) {
-      target[0] = code;
-      return Bits.get(among, code) ? 1 : 0;
+  boolean has(int code, int lane) {
+    int head = head(code);
+    if (form(head) == BITMAP) {
+      return (body.get(LONG, place(code) + width + lane / Byte.SIZE) >>> (lane % Byte.SIZE) & 1)
+          != 0;
     }
+    int index = firstFrom(code, head, lane);
+    return (index < listed(head) && lane(code, index) == lane) == (form(head) == MEMBERS);
+  }
+
+  /** The first index in a list whose lane is at least this one. */
+  private int firstFrom(int code, int head, int lane) {
+    return (int) Bisect.first(0, listed(head), index -> lane(code, (int) index) >= lane);
+  }
+
+  /** Lists the lanes of a set that are also in a bitmap, ascending, and returns how many. */
+  int list(int code, LaneBitmap among, int[] target) {
     int head = head(code);
     int count = 0;
     if (form(head) == MEMBERS) {
-      for (int i = 0; i < listed(head); i++) {
-        int lane = lane(code, i);
+      int i = among.from == 0 ? 0 : firstFrom(code, head, among.from * Long.SIZE);
+      for (int lane; i < listed(head) && (lane = lane(code, i)) >>> 6 < among.to; i++) {
         target[count] = lane;
-        count += (int) (among[lane >>> 6] >>> lane) & 1;
+        count += among.has(lane) ? 1 : 0;
       }
       return count;
     }
-    long[] set = readAside(code, head);
-    for (int word = 0; word < words; word++) {
-      for (long bits = set[word] & among[word]; bits != 0; bits &= bits - 1) {
+    read(code, head, aside);
+    for (int word = among.from; word < among.to; word++) {
+      for (long bits = aside.words[word] & among.words[word]; bits != 0; bits &= bits - 1) {
         target[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
       }
     }

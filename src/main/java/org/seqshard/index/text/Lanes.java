@@ -5,8 +5,6 @@ import org.seqshard.index.dna.Bin;
 
 /** Where the bins of a block lie in their samples. Not thread-safe. */
 public final class Lanes {
-  static final int COLUMNS = 11;
-
   private final int key;
   private final Packed holes;
   private final Packed ordinals;
@@ -33,16 +31,6 @@ public final class Lanes {
     names = new Names(part, firstColumn + 9);
   }
 
-  /** Asks for what a row needs. */
-  public void fetch(Prefetch prefetch) {
-    ordinals.fetchAll(prefetch);
-    chromLengths.fetchAll(prefetch);
-    starts.fetchAll(prefetch);
-    lengths.fetchAll(prefetch);
-    flipped.fetchAll(prefetch);
-    names.fetch(prefetch);
-  }
-
   boolean has(int lane) {
     return holes.get(lane) == 0;
   }
@@ -55,9 +43,15 @@ public final class Lanes {
     return flipped.get(lane) != 0;
   }
 
-  /** {@link #flipped(int)} for the 64 lanes of one word of a bitmap. */
-  public long flippedLanes(int word) {
-    return flipped.isConstant() ? -flipped.get(0) : flipped.word(word);
+  /** Keeps the lanes that are flipped, or those that are not. */
+  public void keepFacing(boolean isFlipped, LaneBitmap lanes) {
+    if (!flipped.isConstant()) {
+      for (int word = lanes.from; word < lanes.to; word++) {
+        lanes.words[word] &= isFlipped ? flipped.word(word) : ~flipped.word(word);
+      }
+    } else if (flipped(0) != isFlipped) {
+      lanes.clear(0);
+    }
   }
 
   /** Whether all lanes have the same {@link #chrom}, as they do in finished assemblies. */
@@ -70,14 +64,10 @@ public final class Lanes {
   }
 
   /** The forward-strand start of the stretch of this length at a position. */
-  public long chromStart(int lane, boolean isFlipped, int position, int length) {
-    return isFlipped ? textEnd(lane) - position - length : textStart(lane) + position;
+  public long chromStart(int lane, int position, int length) {
+    return flipped(lane) ? textEnd(lane) - position - length : textStart(lane) + position;
   }
 
-  /**
-   * Neighbouring bins share their flanks, so both can find a hit. Only the one that holds its
-   * leftmost base reports it.
-   */
   public boolean owns(int lane, long chromStart) {
     long intoBin = chromStart - starts.get(lane);
     return intoBin >= 0 && intoBin < lengths.get(lane);

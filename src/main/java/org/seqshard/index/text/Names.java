@@ -31,10 +31,6 @@ public final class Names {
     return names;
   }
 
-  void fetch(Prefetch prefetch) {
-    bytes.fetchAll(prefetch);
-  }
-
   public String get(int number) {
     String name = decoded[number];
     if (name == null) {

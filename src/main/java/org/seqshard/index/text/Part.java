@@ -76,8 +76,10 @@ public final class Part {
 
   /** Like the next, takes the file's bytes from one to another, both included. */
   void check(long first, long last) {
-    for (int page = page(first); page <= page(last); page++) {
-      check(page);
+    int page = page(first);
+    check(page);
+    while (page < page(last)) {
+      check(++page);
     }
   }
 

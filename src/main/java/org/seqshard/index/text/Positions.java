@@ -26,26 +26,47 @@ public final class Positions {
     shifts = part.column(firstColumn + 2);
   }
 
-  public void fetch(Prefetch prefetch) {
-    ends.fetchAll(prefetch);
-    offsets.fetchAll(prefetch);
-    shifts.fetchAll(prefetch);
+  /** A lane's last span that begins at or before an offset; if there is none, its first. */
+  public int span(int lane, int offset) {
+    return offsets.floor(ends.listStart(lane) + 1, ends.getInt(lane), offset);
   }
 
-  /** A lane's position less its offset, in the last span that begins at or before an offset. */
-  public int shift(int lane, int offset) {
-    return shifts.getInt(offsets.floor(ends.listStart(lane) + 1, ends.getInt(lane), offset));
+  /** The first offset of a span. */
+  private int offset(int span) {
+    return offsets.getInt(span);
   }
 
-  /** The ascending {@link Span}s of a lane whose text has these gaps and this length. */
-  long[] spans(int lane, int[] gaps, int length) {
+  /** Where the lane's next span begins, if it has one. */
+  public int nextOffset(int lane, int span) {
+    return span + 1 < ends.getInt(lane) ? offset(span + 1) : Integer.MAX_VALUE;
+  }
+
+  /** A span's positions less their offsets. */
+  public int shift(int span) {
+    return shifts.getInt(span);
+  }
+
+  /** Whether a span of a lane begins from one offset to another, both included. */
+  public boolean beginsWithin(int lane, int first, int last) {
+    int from = ends.listStart(lane);
+    int span = offsets.floor(from, ends.getInt(lane), last);
+    return span >= from && offset(span) >= first;
+  }
+
+  /** A lane's spans as ascending {@link Span}s of no length. */
+  long[] spanStarts(int lane) {
     int first = ends.listStart(lane);
     long[] starts = new long[ends.getInt(lane) - first];
     for (int i = 0; i < starts.length; i++) {
-      int offset = offsets.getInt(first + i);
-      starts[i] = Span.of(offset + shifts.getInt(first + i), offset, 0);
+      int offset = offset(first + i);
+      starts[i] = Span.of(offset + shift(first + i), offset, 0);
     }
     Arrays.sort(starts);
+    return starts;
+  }
+
+  /** Gives lengths to the {@link #spanStarts} of a text that has these gaps and this length. */
+  static long[] spans(long[] starts, int[] gaps, int length) {
     var spans = new LongArrayList(starts.length + length / Span.MAX_LENGTH);
     for (int i = 0, gap = 0; i < starts.length; i++) {
       int position = Span.position(starts[i]);

@@ -64,11 +64,6 @@ public final class Roster {
     return binOfLane.toArray();
   }
 
-  /** An empty bitmap of lanes. */
-  public static long[] noLanes(int lanes) {
-    return new long[Bits.words(lanes)];
-  }
-
   /** Holes included. */
   public int lanes() {
     return direct + listed.size();
@@ -78,44 +73,43 @@ public final class Roster {
     return lane < direct ? firstSample + lane : listed.getInt(lane - direct);
   }
 
-  /** The lanes, holes included, of the samples in a bitmap of any length. */
-  public long[] lanesOf(long[] samples) {
-    long[] lanes = noLanes(lanes());
-    int words = Bits.words(direct);
-    for (int word = 0, at = firstSample >>> 6; word < words && at < samples.length; word++, at++) {
-      long next = at + 1 < samples.length ? samples[at + 1] : 0;
-      lanes[word] = samples[at] >>> firstSample | next << 1 << ~firstSample;
+  /** Keeps the lanes of the samples in a bitmap of ids of any length. */
+  public void keep(long[] samples, LaneBitmap lanes) {
+    int end = Math.min(lanes.to, Bits.words(direct));
+    for (int word = lanes.from, at = (firstSample >>> 6) + word; word < end; word++, at++) {
+      long low = at < samples.length ? samples[at] : 0;
+      long high = at + 1 < samples.length ? samples[at + 1] : 0;
+      lanes.words[word] &= low >>> firstSample | high << 1 << ~firstSample | ~directLanes(word);
     }
-    if (words > 0) {
-      lanes[words - 1] &= -1L >>> -direct;
-    }
-    for (int i = 0; i < listed.size(); i++) {
-      int sample = listed.getInt(i);
-      if (sample >>> 6 < samples.length && Bits.get(samples, sample)) {
-        Bits.flip(lanes, direct + i);
+    for (int lane = lanes.next(direct); lane >= 0; lane = lanes.next(lane + 1)) {
+      int sample = sample(lane);
+      if (sample >>> 6 >= samples.length || !Bits.get(samples, sample)) {
+        Bits.clear(lanes.words, lane);
       }
     }
-    return lanes;
   }
 
-  /** Gives the sample of each lane in a bitmap, in words that are not empty. */
-  public void samplesOf(long[] lanes, Words sink) {
-    int words = Bits.words(direct);
+  /** Of a word that has any. */
+  private long directLanes(int word) {
+    return word < direct >>> 6 ? -1 : ~(-1L << direct);
+  }
+
+  /** Gives the sample of each lane in a bitmap. */
+  public void samplesOf(LaneBitmap lanes, Words sink) {
+    int end = Math.min(lanes.to, Bits.words(direct));
+    int firstWord = firstSample >>> 6;
     long carried = 0;
-    for (int word = 0; word <= words; word++) {
-      long bits = word < words - 1 ? lanes[word] : word < words ? lanes[word] & -1L >>> -direct : 0;
-      long samples = bits << firstSample | carried;
+    for (int word = lanes.from; word < end; word++) {
+      long bits = lanes.words[word] & directLanes(word);
+      sink.add(firstWord + word, bits << firstSample | carried);
       carried = bits >>> 1 >>> ~firstSample;
-      if (samples != 0) {
-        sink.add((firstSample >>> 6) + word, samples);
-      }
     }
-    long mask = -1L << direct;
-    for (int word = direct >>> 6; word < Bits.words(lanes()); word++, mask = -1) {
-      for (long bits = lanes[word] & mask; bits != 0; bits &= bits - 1) {
-        int sample = sample(word * Long.SIZE + Long.numberOfTrailingZeros(bits));
-        sink.add(sample >>> 6, 1L << sample);
-      }
+    if (carried != 0) {
+      sink.add(firstWord + end, carried);
+    }
+    for (int lane = lanes.next(direct); lane >= 0; lane = lanes.next(lane + 1)) {
+      int sample = sample(lane);
+      sink.add(sample >>> 6, 1L << sample);
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.seqshard.index.text;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import org.seqshard.index.dna.Candidate;
 
 /**
@@ -42,6 +43,12 @@ final class Span {
   /** The offset of the start at a position. */
   static int offsetAt(long span, int position) {
     return offset(span) + position - position(span);
+  }
+
+  /** The last of some ascending spans that begins at or before a position, or -1. */
+  static int at(long[] spans, int position) {
+    int found = Arrays.binarySearch(spans, of(position + 1, 0, 0));
+    return found < 0 ? -found - 2 : found - 1;
   }
 
   /** Whether the second goes on where the first ends, in the bin and in the dictionary. */

@@ -3,7 +3,6 @@ package org.seqshard.index.text;
 import static org.seqshard.index.dna.Bases.WINDOW;
 
 import java.util.Arrays;
-import java.util.function.IntConsumer;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
@@ -66,26 +65,6 @@ public final class TiledBin {
     return ownedStart() + (int) (bin.end() - bin.start());
   }
 
-  /** The 32 bases at a start, of which those past a gap or the text's end mean nothing. */
-  public long window(Dictionary dictionary, int position) {
-    int offset = Span.offsetAt(spans[spanAt(position)], position);
-    long plain = dictionary.window(offset);
-    int edit = editAt(position + Edit.CONTEXT);
-    return edit >= 0 && position < editEnd(edit)
-        ? edits[edit].window(offset, plain, dictionary)
-        : plain;
-  }
-
-  /** Gives the position of each start at an offset. Only an insertion makes more than one. */
-  public void positionsOf(int offset, IntConsumer sink) {
-    for (long span : spans) {
-      int into = offset - Span.offset(span);
-      if (into >= 0 && into < Span.length(span)) {
-        sink.accept(Span.position(span) + into);
-      }
-    }
-  }
-
   /**
    * Gives every start, in order of position. Those in letters that an edit adds beyond what it
    * removes are <i>inserted</i>. The others have an offset each of their own.
@@ -108,9 +87,10 @@ public final class TiledBin {
     }
   }
 
-  /** The last span that begins at or before a position, or -1. */
-  int spanAt(int position) {
-    return -Arrays.binarySearch(spans, Span.of(position + 1, 0, 0)) - 2;
+  /** Whether the starts from one position to another, both included, are in one span. */
+  boolean hasSpanOver(int first, int last) {
+    int span = Span.at(spans, first);
+    return span >= 0 && last < Span.end(spans[span]);
   }
 
   /** The last edit that begins at or before a position, or -1. */
@@ -130,7 +110,9 @@ public final class TiledBin {
   void anchors(int from, int to, Offsets sink) {
     int low = 0;
     int high = 0;
-    for (int i = Math.max(0, spanAt(from)); i < spans.length && Span.position(spans[i]) < to; i++) {
+    for (int i = Math.max(0, Span.at(spans, from));
+        i < spans.length && Span.position(spans[i]) < to;
+        i++) {
       int first = Math.max(from, Span.position(spans[i]));
       int last = Math.min(to, Span.end(spans[i])) - 1;
       if (first > last) {
