@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bases;
@@ -42,6 +43,7 @@ final class DictionaryScanner {
   private final Cancellation cancellation;
   private final List<Strips> sieves = new ArrayList<>();
   private int sievesInUse;
+  private @Nullable Strips last;
 
   // The current page and the window after it: its text, and a bit for each substituted base.
   private final long[] words = new long[PAGE / WINDOW + 1];
@@ -123,14 +125,15 @@ final class DictionaryScanner {
   }
 
   private Strips room() {
-    if (sievesInUse == 0 || sieves.get(sievesInUse - 1).isFull()) {
+    if (last == null || last.isFull()) {
       if (sievesInUse == sieves.size()) {
         WorkMemory.take(SIEVE_BYTES);
         sieves.add(new Strips());
       }
-      sieves.get(sievesInUse++).clear();
+      last = sieves.get(sievesInUse++);
+      last.clear();
     }
-    return sieves.get(sievesInUse - 1);
+    return last;
   }
 
   private void sift() {
@@ -144,6 +147,7 @@ final class DictionaryScanner {
       }
     }
     sievesInUse = 0;
+    last = null;
   }
 
   private void flush() {

@@ -23,16 +23,17 @@ final class StripSieve {
   private final long[] nextLow = new long[STRIPS];
 
   private final long[] carry = new long[STRIPS];
+  private final long[] second = new long[STRIPS];
   private final long[][] counters = new long[4][STRIPS];
   private final long[] failed = new long[STRIPS];
   private int size;
 
   /**
-   * The letters to test, each as its set and its place. With 2k + 8 plain ones, some 1 in 30,000
-   * random places has no more than k mismatches, and the rest of the probe is not worth testing.
+   * The letters to test, each as its set and its place. With 2k + 6 plain ones, some 1 in 3,000
+   * random places has no more than k mismatches, and those are better tested one by one.
    */
   static int[] letters(Probe probe, int maxMismatches) {
-    int enough = 2 * maxMismatches + 8;
+    int enough = 2 * maxMismatches + 6;
     int[] all = new int[probe.length()];
     int[] plain = new int[probe.length()];
     int letters = 0;
@@ -84,9 +85,16 @@ final class StripSieve {
       Arrays.fill(counters[bit], -(~maxMismatches >>> bit & 1));
     }
     Arrays.fill(failed, 0);
-    for (int letter : letters) {
-      findMismatches(letter >>> SET_SHIFT, letter & 31);
-      for (int bit = 0; bit < bits; bit++) {
+    for (int letter = 0; letter < letters.length; letter += 2) {
+      findMismatches(letters[letter], carry);
+      findMismatches(
+          letter + 1 < letters.length ? letters[letter + 1] : ANY_BASE << SET_SHIFT, second);
+      if (bits == 0) {
+        or(failed, second);
+      } else {
+        addTwo(counters[0], carry, second);
+      }
+      for (int bit = 1; bit < bits; bit++) {
         addCarry(counters[bit], carry);
       }
       or(failed, carry);
@@ -94,16 +102,26 @@ final class StripSieve {
     return failed;
   }
 
-  private void findMismatches(int set, int place) {
+  private void findMismatches(int letter, long[] mismatches) {
+    int set = letter >>> SET_SHIFT;
+    int place = letter & 31;
     long notA = (set & 1) - 1L;
     long notC = (set >>> 1 & 1) - 1L;
     long notG = (set >>> 2 & 1) - 1L;
     long notT = (set >>> 3) - 1L;
     int rest = 63 - place;
-    for (int i = 0; i < carry.length; i++) {
+    for (int i = 0; i < mismatches.length; i++) {
       long h = high[i] << place | nextHigh[i] >>> 1 >>> rest;
       long l = low[i] << place | nextLow[i] >>> 1 >>> rest;
-      carry[i] = (((notA & ~l) | (notC & l)) & ~h) | (((notG & ~l) | (notT & l)) & h);
+      mismatches[i] = (((notA & ~l) | (notC & l)) & ~h) | (((notG & ~l) | (notT & l)) & h);
+    }
+  }
+
+  private static void addTwo(long[] counter, long[] carry, long[] other) {
+    for (int i = 0; i < carry.length; i++) {
+      long one = carry[i] ^ other[i];
+      carry[i] = (carry[i] & other[i]) | (one & counter[i]);
+      counter[i] ^= one;
     }
   }
 

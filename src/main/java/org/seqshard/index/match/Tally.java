@@ -14,8 +14,8 @@ final class Tally implements Roster.Words {
 
   private final long[] selected;
 
-  /** For each word of ids, what all of them have. */
-  private final long[] shared;
+  /** For each word of ids, what all of them have more than all of the word before. */
+  private final long[] steps;
 
   /** For each word of ids, eight words of which the nth counts bit n of each of its bytes. */
   private final long[] bytes;
@@ -28,7 +28,7 @@ final class Tally implements Roster.Words {
   /** Takes counts of any sample, but lists only those in this bitmap of ids. */
   Tally(long[] selected) {
     this.selected = selected;
-    shared = new long[selected.length];
+    steps = new long[selected.length + 1];
     bytes = new long[selected.length * Byte.SIZE];
     additions = new int[selected.length];
   }
@@ -36,11 +36,11 @@ final class Tally implements Roster.Words {
   /** Adds one for each sample in a word of a bitmap of ids. */
   @Override
   public void add(int word, long samples) {
-    if (word >= shared.length || (samples & selected[word]) == 0) {
+    if (word >= selected.length || (samples & selected[word]) == 0) {
       return;
     }
     if ((selected[word] & ~samples) == 0) {
-      shared[word]++;
+      addAll(word, word + 1);
       return;
     }
     for (int bit = 0; bit < Byte.SIZE; bit++) {
@@ -51,13 +51,19 @@ final class Tally implements Roster.Words {
     }
   }
 
+  @Override
+  public void addAll(int firstWord, int endWord) {
+    steps[Math.min(firstWord, selected.length)]++;
+    steps[Math.min(endWord, selected.length)]--;
+  }
+
   void add(int sample) {
     add(sample >>> 6, 1L << sample);
   }
 
   private void spill(int word) {
     if (spilled == null) {
-      spilled = new long[shared.length * Long.SIZE];
+      spilled = new long[selected.length * Long.SIZE];
     }
     for (int sample = word * Long.SIZE; sample < (word + 1) * Long.SIZE; sample++) {
       spilled[sample] += recent(sample);
@@ -72,16 +78,13 @@ final class Tally implements Roster.Words {
     return bytes[(sample >>> 6) * Byte.SIZE + (sample & 7)] >>> (sample & 56) & MOST_IN_A_BYTE;
   }
 
-  /** The selected samples of a word that may have a count. */
-  private long counted(int word) {
-    return shared[word] != 0 || additions[word] != 0 ? selected[word] : 0;
-  }
-
   /** At least as many as {@link #list} gives. */
   int mostSamples() {
     int samples = 0;
-    for (int word = 0; word < shared.length; word++) {
-      samples += Long.bitCount(counted(word));
+    long shared = 0;
+    for (int word = 0; word < selected.length; word++) {
+      shared += steps[word];
+      samples += shared != 0 || additions[word] != 0 ? Long.bitCount(selected[word]) : 0;
     }
     return samples;
   }
@@ -89,11 +92,15 @@ final class Tally implements Roster.Words {
   /** Writes the samples with a count, and it, from a row on, and returns the row after them. */
   int list(long[] samples, long[] counts, int firstRow) {
     int row = firstRow;
-    for (int word = 0; word < shared.length; word++) {
-      for (long rest = counted(word); rest != 0; rest &= rest - 1) {
+    long shared = 0;
+    for (int word = 0; word < selected.length; word++) {
+      shared += steps[word];
+      boolean differ = additions[word] != 0;
+      for (long rest = shared != 0 || differ ? selected[word] : 0; rest != 0; rest &= rest - 1) {
         int sample = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
         samples[row] = sample;
-        counts[row] = shared[word] + recent(sample) + (spilled == null ? 0 : spilled[sample]);
+        counts[row] =
+            differ ? shared + recent(sample) + (spilled == null ? 0 : spilled[sample]) : shared;
         row += Long.signum(counts[row]);
       }
     }

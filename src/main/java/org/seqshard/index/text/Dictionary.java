@@ -13,11 +13,13 @@ public final class Dictionary {
   private static final Comparator<Chunk> BY_START = Comparator.comparingInt(Chunk::start);
 
   private final Chunk[] chunks;
+  private final int length;
 
   Dictionary(List<Part> parts) {
     chunks = new Chunk[parts.size()];
     Arrays.setAll(chunks, i -> Chunk.of(parts.get(i)));
     Arrays.sort(chunks, BY_START);
+    length = chunks.length == 0 ? 0 : chunks[chunks.length - 1].end();
   }
 
   /** In order of offset. */
@@ -27,7 +29,7 @@ public final class Dictionary {
 
   /** A multiple of 32. */
   public int length() {
-    return chunks.length == 0 ? 0 : chunks[chunks.length - 1].end();
+    return length;
   }
 
   /** The 32 bases at an offset below the length. Those that outrun their piece mean nothing. */

@@ -24,6 +24,7 @@ public final class EditTable {
   private final LaneSets sets;
   private final int bucketShift;
   private final int offsetShift;
+  private final int codeBytes;
   private final Packed buckets;
   private final Packed entries;
 
@@ -31,7 +32,8 @@ public final class EditTable {
     this.sets = sets;
     int coding = (int) part.constant(firstColumn);
     bucketShift = coding & 0xff;
-    offsetShift = coding >>> 8;
+    offsetShift = coding >>> 8 & 0xff;
+    codeBytes = coding >>> 16;
     buckets = part.column(firstColumn + 1);
     entries = part.column(firstColumn + 2);
   }
@@ -100,7 +102,8 @@ public final class EditTable {
     int shape = (int) sets.bytes(code(entry), SHAPE_BYTES);
     int added = shape >>> 8 & 0xff;
     int bytes = letterBytes(added);
-    long letters = bytes == 0 ? 0 : sets.bytes(code(entry) + SHAPE_BYTES, bytes) << (-8 * bytes);
+    long letters =
+        bytes == 0 ? 0 : sets.bytes(code(entry) + SHAPE_BYTES + codeBytes, bytes) << (-8 * bytes);
     return new Edit(offset(entry), shape & 0xff, added, letters);
   }
 
@@ -113,8 +116,8 @@ public final class EditTable {
     if (isSubstitution(entry)) {
       return code(entry);
     }
-    int added = (int) sets.bytes(code(entry), SHAPE_BYTES) >>> 8 & 0xff;
-    return code(entry) + SHAPE_BYTES + letterBytes(added);
+    long code = sets.bytes(code(entry) + SHAPE_BYTES, codeBytes);
+    return (int) (code & ~(-1L << (Byte.SIZE * codeBytes)));
   }
 
   boolean contains(Edit edit) {

@@ -11,12 +11,12 @@ import java.util.List;
  * Writes the edits of a block's lanes in dictionary order, each once however many lanes carry it.
  *
  * <pre>
- * coding   one number, from its low end: the bits of a bucket's width (8 bits), and those of an
- *          entry below its offset
+ * coding   one number, a byte each from its low end: the bits of a bucket's width, those of an
+ *          entry below its offset, and the bytes of a set's code
  * buckets  for equal steps of offset, the first entry that reaches so far
  * entries  offset, a code and a kind. A substitution's kind is its base, and its code is that of
- *          its carriers. At any other's code lie a byte each for the bases removed and added, its
- *          letters, and then its carriers.
+ *          its carriers. At any other's code lie a byte each for the bases removed and added, the
+ *          code of its carriers, and its letters. These lie together, after the sets.
  * </pre>
  */
 final class EditTableWriter {
@@ -60,19 +60,21 @@ final class EditTableWriter {
     long[] order = new long[edits.size()];
     Arrays.setAll(order, number -> (long) edits.get(number).offset() << Integer.SIZE | number);
     Arrays.sort(order);
-    long allBits = 1 << (EditTable.KIND_BITS - 1);
     for (long place : order) {
       int number = (int) place;
-      int from = number == 0 ? 0 : ends[number - 1];
-      long entry = entry(edits.get(number), lanes, from, ends[number], sets);
-      entries.add(entry);
-      allBits |= entry;
+      entries.add(sets.code(lanes, number == 0 ? 0 : ends[number - 1], ends[number]));
+    }
+    int codeBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(sets.nextCode()), 8);
+    long allBits = 1 << (EditTable.KIND_BITS - 1);
+    for (int i = 0; i < order.length; i++) {
+      entries.buffer[i] = entry(edits.get((int) order[i]), entries.buffer[i], codeBytes, sets);
+      allBits |= entries.buffer[i];
     }
     int offsetShift = Long.SIZE - Long.numberOfLeadingZeros(allBits);
     long end = order.length == 0 ? 0 : order[order.length - 1] >>> Integer.SIZE;
     long width = 1 + end * ENTRIES_A_BUCKET / Math.max(1, order.length);
     int bucketShift = Long.SIZE - 1 - Long.numberOfLeadingZeros(width);
-    coding.add(offsetShift << 8 | bucketShift);
+    coding.add(codeBytes << 16 | offsetShift << 8 | bucketShift);
     for (int i = 0; i < order.length; i++) {
       Edit edit = edits.get((int) order[i]);
       entries.buffer[i] |= (long) edit.offset() << offsetShift;
@@ -102,18 +104,17 @@ final class EditTableWriter {
   }
 
   /** An entry without its offset. */
-  private static long entry(Edit edit, int[] lanes, int from, int to, LaneSetWriter sets) {
+  private static long entry(Edit edit, long carriers, int codeBytes, LaneSetWriter sets) {
     if (edit.isSubstitution()) {
-      return (long) sets.code(lanes, from, to) << EditTable.KIND_BITS
-          | edit.letters() >>> (Long.SIZE - 2);
+      return carriers << EditTable.KIND_BITS | edit.letters() >>> (Long.SIZE - 2);
     }
     long code = sets.nextCode();
     sets.addBytes(edit.added() << 8 | edit.removed(), EditTable.SHAPE_BYTES);
+    sets.addBytes(carriers, codeBytes);
     int bytes = EditTable.letterBytes(edit.added());
     if (bytes > 0) {
       sets.addBytes(edit.letters() >>> (-8 * bytes), bytes);
     }
-    var _ = sets.store(lanes, from, to);
     int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(size(edit) - 1);
     return code << EditTable.KIND_BITS | Math.max(EditTable.SUBSTITUTIONS, sizeBits + 2);
   }

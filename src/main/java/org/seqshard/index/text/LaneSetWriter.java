@@ -57,11 +57,9 @@ final class LaneSetWriter {
 
   /** The code of the set of the ascending lanes in an array, from one index up to another. */
   int code(int[] members, int from, int to) {
-    return to - from == 1 ? members[from] : store(members, from, to);
-  }
-
-  /** Like {@link #code}, but writes even a single lane. */
-  int store(int[] members, int from, int to) {
+    if (to - from == 1) {
+      return members[from];
+    }
     if (width * (to - from) >= bitmapBytes) {
       Arrays.fill(scratch, 0);
       for (int i = from; i < to; i++) {
@@ -79,12 +77,14 @@ final class LaneSetWriter {
 
   /** The code of a bitmap that has so many lanes set. */
   int code(long[] bitmap, int members) {
-    for (int word = 0; members == 1; word++) {
-      if (bitmap[word] != 0) {
-        return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
-      }
+    if (members != 1) {
+      return store(bitmap, members);
     }
-    return store(bitmap, members);
+    int word = 0;
+    while (bitmap[word] == 0) {
+      word++;
+    }
+    return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
   }
 
   private int store(long[] bitmap, int members) {

@@ -20,9 +20,12 @@ public final class Roster {
   /** With fewer bins than one for so many ids, no lanes are direct. */
   private static final int MOST_IDS_A_BIN = 3;
 
-  /** Takes a word of a bitmap of sample ids. */
+  /** Takes words of a bitmap of sample ids. */
   public interface Words {
     void add(int word, long samples);
+
+    /** The words from one up to another are full. */
+    void addAll(int firstWord, int endWord);
   }
 
   private final int firstSample;
@@ -97,12 +100,20 @@ public final class Roster {
   /** Gives the sample of each lane in a bitmap. */
   public void samplesOf(LaneBitmap lanes, Words sink) {
     int end = Math.min(lanes.to, Bits.words(direct));
+    int fullEnd = Math.min(end, direct >>> 6);
     int firstWord = firstSample >>> 6;
     long carried = 0;
     for (int word = lanes.from; word < end; word++) {
       long bits = lanes.words[word] & directLanes(word);
       sink.add(firstWord + word, bits << firstSample | carried);
       carried = bits >>> 1 >>> ~firstSample;
+      if (bits == -1) {
+        int full = word + 1;
+        while (word + 1 < fullEnd && lanes.words[word + 1] == -1) {
+          word++;
+        }
+        sink.addAll(firstWord + full, firstWord + word + 1);
+      }
     }
     if (carried != 0) {
       sink.add(firstWord + end, carried);
