@@ -34,7 +34,7 @@ public final class BinRangeBuilder implements AutoCloseable {
     this.text = new TextBuilder(new TextIndex(existingText), store, newText);
   }
 
-  /** Bins come in order of key, and are not kept. */
+  /** Bins come in order of key, and must not change afterwards. */
   public void add(int sample, BinText bin) {
     text.add(sample, bin);
     spellings.add(sample, bin);

@@ -30,12 +30,16 @@ final class EditTableWriter {
 
   private final IntArrayList binEnds = new IntArrayList();
 
-  /** Takes the edits of the next bin. */
+  /**
+   * Takes the edits of the next bin, and puts equal ones that it has in their place, to save heap.
+   */
   void add(Edit[] ofBin) {
-    for (Edit edit : ofBin) {
+    for (int i = 0; i < ofBin.length; i++) {
+      Edit edit = ofBin[i];
       int slot = numberOf.indexOf(edit);
       if (numberOf.indexExists(slot)) {
         carried.add(numberOf.indexGet(slot));
+        ofBin[i] = edits.get(numberOf.indexGet(slot));
       } else {
         numberOf.indexInsert(slot, edit, edits.size());
         carried.add(edits.size());

@@ -1,5 +1,6 @@
 package org.seqshard.index.text;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -36,6 +37,8 @@ public final class TextMerge {
 
   private static void mergeBlocks(
       int key, List<Block> blocks, IntPredicate retained, TextFileWriter out) {
+    // If they fill more than one block, each still gets a run of sample ids.
+    blocks.sort(Comparator.comparingInt(block -> block.sample(0)));
     for (Block block : blocks) {
       IntPredicate kept = lane -> !block.has(lane) || retained.test(block.sample(lane));
       boolean wideEnough = blocks.size() == 1 || block.size() > Block.MAX_LANES * 3 / 4;
