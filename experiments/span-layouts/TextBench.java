@@ -1,113 +1,119 @@
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.columns.Column;
-import org.seqshard.common.engine.TrackHolders;
-import org.seqshard.formats.regions.ContigLengths;
+import org.seqshard.common.columns.RowBatch;
 import org.seqshard.index.bins.BinRecords;
-import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.GenomeStager;
 import org.seqshard.index.bins.LandmarkTable;
 import org.seqshard.index.bins.StagedGenome;
+import org.seqshard.index.dna.Bases;
+import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MatchScan;
 import org.seqshard.index.range.BinRange;
-import org.seqshard.index.range.BinRangeBuilder;
-import org.seqshard.index.range.BinRangeFiles;
-import org.seqshard.index.regions.StagedTrack;
-import org.seqshard.index.regions.TrackSlice;
-import org.seqshard.index.regions.TrackStager;
-import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.SeedPlanner;
+import org.seqshard.index.suffix.SeekTarget;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRange;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.suffix.SuffixSorter;
+import org.seqshard.index.text.NewText;
+import org.seqshard.index.text.TextBuilder;
+import org.seqshard.index.text.TextIndex;
+import org.seqshard.index.text.TextMerge;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.tools.synth.Motifs;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
-import org.seqshard.wire.Fit;
 import org.seqshard.wire.Measure;
 import org.seqshard.wire.Output;
-import org.seqshard.wire.Range;
 import org.seqshard.wire.Scan;
 
 /**
  * Loads a synthetic cohort into one bin range and times the text index alone, in CPU time of one
- * thread. A suffix array gives the candidates, untimed.
+ * thread. It prints the bytes with and without suffix entries for substitutions, and times each
+ * case on the files that merging by four leaves, and on one.
  *
  * <pre>
  * java -cp 'target/classes:target/lib/*' experiments/span-layouts/TextBench.java \
- *     build FOLDER related|fragmented|unrelated SAMPLES BASES BATCH
- * java ... query FOLDER related|fragmented|unrelated SAMPLES BASES [REGEX OF CASES]
+ *     related|fragmented|unrelated|slice SAMPLES BASES BATCH [REGEX OF CASES]
  * </pre>
  *
- * To compare widths of blocks, change {@code Block.MAX_LANES} and build again in the same folder.
+ * A slice is the first of 23 chromosomes, or 1/17.5 of each genome, less the text that has moved
+ * there from the others. "slice 9000 50000000 200" stands for the stand-in.
  */
 public final class TextBench {
-  private static final int RADIUS = Integer.getInteger("radius", 16_384);
-  private static final LandmarkTable GUIDE = new LandmarkTable();
-
-  /** With -Dranges=8 the range has an eighth of the keys, as one of eight nodes would. */
-  private static final int RANGES = Integer.getInteger("ranges", 1);
-
-  private static final int END_KEY = Candidate.KEYS / RANGES;
-  private static final int HALO = 6000;
+  private static final int RADIUS = 16_384;
   private static final int STRIDE = 4;
   private static final int TIER = 4;
+  private static final long CASE_NANOS = 1_000_000_000;
 
-  private record Staged(int sample, MemorySegment bins, List<TrackSlice> tracks) {}
+  private record Staged(int sample, BinText text) {}
 
   private record Request(Scan scan, List<Pattern> patterns, long[] candidates) {}
 
-  private final Path folder;
+  private record Case(
+      String name,
+      int requests,
+      int motifs,
+      Function<SplittableRandom, String> draw,
+      int mismatches,
+      boolean counts,
+      boolean seeks) {}
+
+  /** The suffixes of pieces, and those of variants. */
+  private record Runs(int slack, List<StoredFile> plain, List<StoredFile> variants) {}
+
+  private final LandmarkTable guide = new LandmarkTable();
   private final FileStore store;
   private final Cohort cohort;
+  private final boolean slice;
   private final int samples;
-  private final long bases;
   private final List<FileRef> files = new ArrayList<>();
-  private long dictionaryBases;
-  private String only = "";
+  private Set<Integer> keysOfSlice = Set.of();
 
   private TextBench(Path folder, String kind, int samples, long bases) {
-    this.folder = folder;
-    this.store = FileStore.scratch(folder.resolve("files"));
+    this.store = FileStore.scratch(folder);
+    this.slice = kind.equals("slice");
     this.samples = samples;
-    this.bases = bases;
     this.cohort =
         new Cohort(
-            new CohortSpec(1, bases, 5, kind.equals("fragmented"), kind.equals("unrelated")));
+            new CohortSpec(
+                1, bases, slice ? 23 : 5, kind.equals("fragmented"), kind.equals("unrelated")));
   }
 
-  public static void main(String[] args) throws Exception {
-    var bench =
-        new TextBench(
-            Path.of(args[1]), args[2], Integer.parseInt(args[3]), Long.parseLong(args[4]));
-    if (args[0].equals("build")) {
-      bench.build(Integer.parseInt(args[5]));
-    } else {
-      bench.only = args.length > 5 ? args[5] : "";
-      bench.query();
+  public static void main(String[] args) throws IOException {
+    Path folder = Files.createTempDirectory("text-bench");
+    var bench = new TextBench(folder, args[0], Integer.parseInt(args[1]), Long.parseLong(args[2]));
+    try {
+      bench.build(Integer.parseInt(args[3]));
+      bench.query(args.length > 4 ? args[4] : ".*");
+    } finally {
+      bench.store.names().forEach(bench.store::delete);
     }
   }
 
@@ -115,272 +121,246 @@ public final class TextBench {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
-  private void build(int batch) throws Exception {
-    store.names().forEach(store::delete);
-    List<List<FileRef>> tiers = new ArrayList<>();
+  private void build(int batch) {
     List<Integer> levels = new ArrayList<>();
-    long mergeNanos = 0;
-    try (var sorter = new SuffixSorter(STRIDE, FileKind.STAGED_SUFFIXES, store, 1 << 21)) {
-      for (int first = 0; first < samples; first += batch) {
-        tiers.add(load(first, Math.min(samples, first + batch), sorter));
-        levels.add(0);
-        while (tiers.size() >= TIER && levels.get(levels.size() - TIER).equals(levels.getLast())) {
-          int level = levels.getLast();
-          var top = tiers.subList(tiers.size() - TIER, tiers.size());
-          long start = cpu();
-          var merged = merge(top.stream().flatMap(List::stream).toList());
-          mergeNanos += cpu() - start;
-          top.clear();
-          levels.subList(levels.size() - TIER, levels.size()).clear();
-          tiers.add(merged);
-          levels.add(level + 1);
-        }
+    long bases = 0;
+    long tiling = 0;
+    long merging = 0;
+    for (int first = 0; first < samples; first += batch) {
+      List<Staged> bins = stage(first, Math.min(samples, first + batch));
+      bases += bins.stream().mapToLong(b -> b.text.bin().end() - b.text.bin().start()).sum();
+      long start = cpu();
+      try (var builder = new TextBuilder(text(files), store, (_, _, _, _) -> {})) {
+        bins.forEach(bin -> builder.add(bin.sample, bin.text));
+        files.add(builder.finish().orElseThrow());
       }
-      var sorted = store.open(sorter.finish().orElseThrow());
-      files.add(
-          SuffixRuns.merge(List.of(sorted), SuffixCuts.START, SuffixCuts.END, store).orElseThrow());
-      store.delete(sorted.ref().getName());
+      tiling += cpu() - start;
+      levels.add(0);
+      while (files.size() >= TIER && levels.get(files.size() - TIER).equals(levels.getLast())) {
+        start = cpu();
+        List<FileRef> top = files.subList(files.size() - TIER, files.size());
+        FileRef merged = merge(top);
+        merging += cpu() - start;
+        top.clear();
+        files.add(merged);
+        int level = levels.getLast();
+        levels.subList(files.size() - 1, levels.size()).clear();
+        levels.add(level + 1);
+      }
     }
-    Files.write(
-        folder.resolve("range"), Range.newBuilder().addAllFiles(files).build().toByteArray());
-    double total = (double) samples * bases / RANGES;
     System.out.printf(
-        "dictionary %.2f genomes, merges %.1f s%n",
-        dictionaryBases * RANGES / (double) bases, mergeNanos / 1e9);
-    for (FileKind kind :
-        List.of(FileKind.TEXT, FileKind.MARKS, FileKind.REGIONS, FileKind.SUFFIXES)) {
-      long bytes =
-          files.stream().filter(f -> f.getKind() == kind).mapToLong(FileRef::getBytes).sum();
-      System.out.printf("%s %.5f bytes a base%n", kind, bytes / total);
-    }
-    System.out.printf("of TEXT, dictionary %.5f%n", dictionaryBases / 4.0 / total);
-    for (int extra = 0; extra < 3; extra++) {
-      var added = load(samples + extra, samples + extra + 1, null);
-      files.removeAll(added);
-    }
+        "%d bases; ns a base: tiling %.2f, merges %.2f; TEXT %d bytes in %d files%n",
+        bases,
+        tiling / (double) bases,
+        merging / (double) bases,
+        files.stream().mapToLong(FileRef::getBytes).sum(),
+        files.size());
   }
 
-  private List<FileRef> merge(List<FileRef> inputs) {
-    List<FileRef> merged = new ArrayList<>();
-    for (FileKind kind : List.of(FileKind.TEXT, FileKind.MARKS, FileKind.REGIONS)) {
-      var ofKind = store.open(inputs.stream().filter(f -> f.getKind() == kind).toList());
-      BinRangeFiles.merge(ofKind, 0, Candidate.KEYS, _ -> true, (_, _, _) -> true, store)
-          .ifPresent(merged::add);
-    }
-    files.removeAll(inputs);
-    files.addAll(merged);
-    inputs.stream().filter(f -> !merged.contains(f)).forEach(f -> store.delete(f.getName()));
-    return merged;
+  private TextIndex text(List<FileRef> of) {
+    return new TextIndex(store.open(of));
   }
 
-  private List<FileRef> load(int from, int to, SuffixSorter sorter) {
-    FileStore scratch = FileStore.scratch(folder.resolve("staged"));
-    List<Staged> staged =
-        IntStream.range(from, to).parallel().mapToObj(i -> stage(i, scratch)).toList();
-    List<BinRecords> readers = staged.stream().map(s -> new BinRecords(s.bins)).toList();
-    List<Runnable> pieces = new ArrayList<>();
-    long start = cpu();
-    try (var builder =
-        new BinRangeBuilder(
-            store.open(files),
-            store,
-            (key, offset, text, length) -> {
-              long[] copy = Arrays.copyOf(text, length / 32 + 2);
-              dictionaryBases += length;
-              pieces.add(() -> sorter.add(key, offset, copy, length));
-            })) {
-      for (int key;
-          (key =
-                  readers.stream()
-                      .mapToInt(r -> r.hasNext() ? r.nextKey() : Candidate.KEYS)
-                      .min()
-                      .orElseThrow())
-              < Candidate.KEYS; ) {
-        for (int i = 0; i < readers.size(); i++) {
-          while (readers.get(i).hasNext() && readers.get(i).nextKey() == key) {
-            builder.add(from + i, readers.get(i).next());
-          }
-        }
-      }
-      long tiled = cpu();
-      List<FileRef> added =
-          builder.finish(staged.stream().flatMap(s -> s.tracks.stream()).toList());
-      double megabases = (to - from) * bases / 1e6 / RANGES;
-      System.out.printf(
-          "samples %d to %d: text %.0f, regions and marks %.0f Mb a CPU second%n",
-          from, to, megabases / ((tiled - start) / 1e9), megabases / ((cpu() - tiled) / 1e9));
-      if (sorter != null) {
-        pieces.forEach(Runnable::run);
-      }
-      files.addAll(added);
-      scratch.names().forEach(scratch::delete);
-      return added;
-    }
+  private FileRef merge(List<FileRef> inputs) {
+    return TextMerge.merge(store.open(inputs), 0, Candidate.KEYS, _ -> true, store).orElseThrow();
   }
 
-  /** Slices are kept between runs, since making them takes far longer than a build. */
-  private Staged stage(int sample, FileStore scratch) {
-    Path slices = folder.resolve("slices").resolve(Cohort.name(sample));
-    try {
-      if (!Files.exists(slices.resolve("bins"))) {
-        writeSlices(sample, scratch, Files.createDirectories(slices));
+  private List<Staged> stage(int from, int to) {
+    List<Staged> bins = new ArrayList<>(stage(from));
+    if (from == 0) {
+      keysOfSlice = bins.stream().map(bin -> bin.text.bin().key()).collect(Collectors.toSet());
+    }
+    IntStream.range(from + 1, to).parallel().mapToObj(this::stage).forEachOrdered(bins::addAll);
+    bins.removeIf(bin -> slice && !keysOfSlice.contains(bin.text.bin().key()));
+    bins.sort(Comparator.comparingInt(bin -> bin.text.bin().key()));
+    return bins;
+  }
+
+  private List<Staged> stage(int sample) {
+    try (InputStream fasta = cohort.sample(sample).fasta().open()) {
+      var source = GenomeStager.Source.text(slice ? firstContig(fasta) : fasta, "fasta");
+      FileRef file = GenomeStager.stage(source, RADIUS, guide, store).file();
+      var records = new BinRecords(new StagedGenome(store.open(file)).slice(0, Candidate.KEYS));
+      List<Staged> bins = new ArrayList<>();
+      while (records.hasNext()) {
+        bins.add(new Staged(sample, records.next()));
       }
-      List<TrackSlice> tracks = new ArrayList<>();
-      for (String track : Cohort.TRACKS) {
-        tracks.add(new TrackSlice(track, sample, 0, map(slices.resolve(track))));
-      }
-      return new Staged(sample, map(slices.resolve("bins")), tracks);
+      store.delete(file.getName());
+      return bins;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void writeSlices(int sample, FileStore scratch, Path slices) throws IOException {
-    var input = cohort.sample(sample);
-    FileRef file;
-    try (var raw = input.fasta().open()) {
-      file =
-          GenomeStager.stage(GenomeStager.Source.text(raw, "fasta"), RADIUS, GUIDE, scratch).file();
-    }
-    var genome = new StagedGenome(scratch.open(file));
-    var directory = Directory.read(genome.directory());
-    for (var track : input.tracks().entrySet()) {
-      try (var stager = new TrackStager(directory.bins(), HALO, scratch)) {
-        track.getValue().read(ContigLengths.ANY, stager);
-        var slice = new StagedTrack(scratch.open(stager.finish().file())).slice(0, END_KEY);
-        Files.write(slices.resolve(track.getKey()), slice.toArray(FileFormat.BYTE));
+  private static InputStream firstContig(InputStream fasta) throws IOException {
+    var contig = new ByteArrayOutputStream();
+    contig.write(fasta.read());
+    byte[] buffer = new byte[1 << 16];
+    for (int read, kept = 0; (read = fasta.read(buffer)) > 0; kept = 0) {
+      while (kept < read && buffer[kept] != '>') {
+        kept++;
+      }
+      contig.write(buffer, 0, kept);
+      if (kept < read) {
+        break;
       }
     }
-    Files.write(slices.resolve("bins"), genome.slice(0, END_KEY).toArray(FileFormat.BYTE));
-    scratch.delete(file.getName());
+    return new ByteArrayInputStream(contig.toByteArray());
   }
 
-  private static MemorySegment map(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+  private Runs sort(int slack) {
+    try (var plain = new SuffixSorter(STRIDE, FileKind.STAGED_SUFFIXES, store, 1 << 21);
+        var variants = new SuffixSorter(STRIDE, FileKind.STAGED_SUFFIXES, store, 1 << 21)) {
+      long[] bases = new long[2];
+      var sink =
+          new NewText() {
+            @Override
+            public void piece(int key, int offset, long[] text, int length) {
+              bases[0] += length;
+              plain.add(key, offset, text, length);
+            }
+
+            @Override
+            public void variant(int key, int offset, long[] text, int length) {
+              bases[1] += length;
+              (slack == 0 ? plain : variants).add(key, offset, text, length);
+            }
+
+            @Override
+            public int slack() {
+              return slack;
+            }
+          };
+      TextIndex text = text(files);
+      for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
+        text.family(key).describe(0, text.family(key).dictionary().length(), sink);
+      }
+      var runs = new Runs(slack, run(plain), run(variants));
+      System.out.printf(
+          "slack %d: %d bases of pieces, %d of variants; suffixes %d bytes%n",
+          slack,
+          bases[0],
+          bases[1],
+          runs.plain.stream().mapToLong(StoredFile::size).sum()
+              + runs.variants.stream().mapToLong(StoredFile::size).sum());
+      return runs;
     }
   }
 
-  private void query() throws Exception {
-    files.addAll(Range.parseFrom(Files.readAllBytes(folder.resolve("range"))).getFilesList());
+  private List<StoredFile> run(SuffixSorter sorter) {
+    return store.open(
+        sorter.finish().stream()
+            .map(sorted -> List.of(store.open(sorted)))
+            .flatMap(in -> SuffixRuns.merge(in, SuffixCuts.START, SuffixCuts.END, store).stream())
+            .toList());
+  }
+
+  private void query(String only) {
     var motifs = new Motifs(cohort, samples);
-    Function<SplittableRandom, String> inGene = random -> motifs.singleCopyIn("gene", random);
-    Function<SplittableRandom, String> inPromoter =
-        random -> motifs.singleCopyIn("promoter", random);
-    time("single-copy count", 2000, 1, motifs::singleCopy, "", 1, true, true);
-    time("single-copy count, 2,048 a request", 2, 2048, motifs::singleCopy, "", 1, true, true);
-    time(
-        "single-copy count, promoter, 20% of samples",
-        2000, 1, inPromoter, "promoter", 0.2, true, true);
-    time("single-copy count, gene, 20% of samples", 2000, 1, inGene, "gene", 0.2, true, true);
-    time("repeat count", 20, 1, motifs::repeat, "", 1, true, true);
-    time("repeat count, 20 a request", 1, 20, motifs::repeat, "", 1, true, true);
-    time("single-copy listing, 2,048 a request", 2, 2048, motifs::singleCopy, "", 1, false, true);
-    time("repeat listing, 20 a request", 1, 20, motifs::repeat, "", 1, false, true);
-    time(
-        "repeat count, promoter, 20% of samples",
-        20, 1, motifs::repeat, "promoter", 0.2, true, true);
-    time("repeat count, gene, 20% of samples", 20, 1, motifs::repeat, "gene", 0.2, true, true);
-    time("repeat count, peak", 20, 1, motifs::repeat, "peak", 1, true, true);
-    time("repeat listing", 20, 1, motifs::repeat, "", 1, false, true);
-    time(
-        "40 letters, repeat count",
-        20,
-        1,
-        random -> motifs.repeat(random) + "N".repeat(16),
-        "",
-        1,
-        true,
-        true);
-    time("scan, 4 letters", 1, 1, _ -> "GATC", "", 1, true, false);
-    time("scan, single-copy", 3, 1, motifs::singleCopy, "", 1, true, false);
-    time("scan, repeat, promoter", 3, 1, motifs::repeat, "promoter", 1, true, false);
+    Function<SplittableRandom, String> guides = r -> motifs.singleCopy(r).substring(4) + "NGG";
+    Function<SplittableRandom, String> long40 = r -> motifs.alu(r) + "N".repeat(Bases.WINDOW / 2);
+    List<Case> cases =
+        List.of(
+            new Case("single-copy count", 2000, 1, motifs::singleCopy, 2, true, true),
+            new Case("Alu count", 100, 1, motifs::alu, 2, true, true),
+            new Case("20 repeats counted", 1, 20, motifs::repeat, 2, true, true),
+            new Case("20 repeats listed", 1, 20, motifs::repeat, 2, false, true),
+            new Case("satellite count", 10, 1, motifs::satellite, 2, true, true),
+            new Case("microsatellite count", 10, 1, Motifs::microsatellite, 2, true, true),
+            new Case("poly-A count", 1, 1, _ -> "A".repeat(Motifs.LENGTH), 2, true, true),
+            new Case("40 letters, count", 2, 1, long40, 2, true, true),
+            new Case("scan, GATC", 1, 1, _ -> "GATC", 0, true, false),
+            new Case("scan, single-copy", 3, 1, motifs::singleCopy, 2, true, false),
+            new Case("scan, 20 guides", 1, 20, guides, 4, true, false));
+    List<Runs> both = List.of(sort(0), sort(1));
+    List<FileRef> one = files.size() == 1 ? files : List.of(merge(files));
+    System.out.println("case\tslack\tfiles\tentries\tcandidates\thits\tseek us\tus\tns a hit");
+    for (Case asked : cases) {
+      if (asked.name.matches(only)) {
+        for (Runs runs : asked.seeks ? both : both.subList(1, 2)) {
+          time(asked, runs, one);
+        }
+        if (files.size() > 1) {
+          time(asked, both.getLast(), files);
+        }
+      }
+    }
   }
 
-  private void time(
-      String name,
-      int requests,
-      int motifs,
-      Function<SplittableRandom, String> draw,
-      String track,
-      double share,
-      boolean count,
-      boolean seek) {
-    if (!name.matches(only.isEmpty() ? ".*" : only)) {
-      return;
-    }
-    var ranges = List.of(BinRange.open(store.open(files)));
+  /** Prints figures for one motif. */
+  private void time(Case asked, Runs runs, List<FileRef> text) {
+    var ranges = List.of(BinRange.open(store.open(text)));
     var random = new SplittableRandom(7);
-    List<Request> prepared = new ArrayList<>();
-    for (int i = 0; i < requests; i++) {
-      Scan.Builder scan = scan(track, share, count, random);
-      for (int motif = 0; motif < motifs; motif++) {
-        scan.getLeftBuilder().getMatchesBuilder().addMotifs(draw.apply(random));
-      }
-      var source = scan.getLeftBuilder().getMatchesBuilder();
-      source.setMaxMismatches(source.getMotifs(0).length() < Motifs.LENGTH ? 0 : 2);
-      List<Pattern> patterns = Pattern.of(scan.getLeft().getMatches());
-      long[] candidates = seek ? candidates(patterns) : null;
-      if (!seek || candidates.length > 0) {
-        prepared.add(new Request(scan.build(), patterns, candidates));
-      }
-    }
-    List<Long> passes = new ArrayList<>();
+    List<Scan> scans =
+        IntStream.range(0, asked.requests).mapToObj(_ -> scan(asked, random)).toList();
+    List<Request> requests = new ArrayList<>();
+    long[] entries = new long[1];
+    double seeking =
+        medianNanos(
+            () -> {
+              requests.clear();
+              entries[0] = 0;
+              for (Scan scan : scans) {
+                List<Pattern> patterns = Pattern.of(scan.getLeft().getMatches());
+                long[] found = asked.seeks ? seek(runs, patterns) : new long[0];
+                entries[0] += found.length;
+                requests.add(new Request(scan, patterns, found));
+              }
+            });
     long[] hits = new long[1];
-    for (long until = cpu() + Long.getLong("millis", 1500) * 1_000_000;
-        passes.size() < 3 || cpu() < until; ) {
-      hits[0] = 0;
+    double settling =
+        medianNanos(
+            () -> {
+              hits[0] = 0;
+              for (Request request : requests) {
+                MatchScan.run(
+                    ranges,
+                    request.scan,
+                    request.patterns,
+                    asked.seeks ? request.candidates : null,
+                    new Cancellation(),
+                    batch -> hits[0] += asked.counts ? sum(batch) : batch.rows());
+              }
+            });
+    double motifs = asked.requests * asked.motifs;
+    System.out.printf(
+        "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.1f\t%.1f\t%.2f%n",
+        asked.name,
+        runs.slack,
+        text.size(),
+        entries[0] / motifs,
+        requests.stream().mapToLong(r -> LongStream.of(r.candidates).distinct().count()).sum()
+            / motifs,
+        hits[0] / motifs,
+        seeking / 1e3 / motifs,
+        settling / 1e3 / motifs,
+        settling / hits[0]);
+  }
+
+  private static double medianNanos(Runnable work) {
+    List<Long> passes = new ArrayList<>();
+    for (long until = cpu() + CASE_NANOS; passes.size() < 3 || cpu() < until; ) {
       long start = cpu();
-      for (Request request : prepared) {
-        MatchScan.run(
-            ranges,
-            request.scan,
-            request.patterns,
-            request.candidates,
-            new Cancellation(),
-            batch ->
-                hits[0] +=
-                    count
-                        ? sum(((Column.Longs) batch.columns().getLast()).values(), batch.rows())
-                        : batch.rows());
-      }
+      work.run();
       passes.add(cpu() - start);
     }
-    double nanos = passes.stream().sorted().toList().get(passes.size() / 2);
-    long candidates = prepared.stream().mapToLong(r -> seek ? r.candidates.length : 0).sum();
-    // Figures for a motif are those of all ranges together.
-    double asked = (double) requests * motifs / RANGES;
-    System.out.printf(
-        "%-46s %10.1f us a motif, %8.1f ns a hit (%.0f candidates, %.0f hits a motif)%n",
-        name, nanos / 1e3 / asked, nanos / hits[0], candidates / asked, hits[0] / asked);
+    return passes.stream().sorted().toList().get(passes.size() / 2);
   }
 
-  private static long sum(long[] values, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += values[i];
-    }
-    return sum;
+  private static long sum(RowBatch counts) {
+    long[] values = ((Column.Longs) counts.columns().getLast()).values();
+    return Arrays.stream(values, 0, counts.rows()).sum();
   }
 
-  private Scan.Builder scan(String track, double share, boolean count, SplittableRandom random) {
+  private Scan scan(Case asked, SplittableRandom random) {
     var all = new BitSet();
     all.set(0, samples);
-    var chosen = new BitSet();
-    all.stream().filter(_ -> random.nextDouble() < share).forEach(chosen::set);
-    var scan = Scan.newBuilder().setSamples(ByteString.copyFrom(chosen.toByteArray()));
-    if (!track.isEmpty()) {
-      scan.getLeftBuilder()
-          .getFilterBuilder()
-          .getTrackTestBuilder()
-          .setTrack(track)
-          .setFit(Fit.getDefaultInstance());
-      var choice = scan.addTracksBuilder().setTrack(track);
-      all.stream().forEach(sample -> TrackHolders.add(choice, sample, 0));
-    }
+    var scan = Scan.newBuilder().setSamples(ByteString.copyFrom(all.toByteArray()));
+    var source = scan.getLeftBuilder().getMatchesBuilder().setMaxMismatches(asked.mismatches);
+    IntStream.range(0, asked.motifs).forEach(_ -> source.addMotifs(asked.draw.apply(random)));
     List<Field> fields =
-        count
-            ? List.of(Field.MOTIF, Field.SAMPLE)
+        asked.counts
+            ? List.of(Field.SAMPLE)
             : List.of(
                 Field.SAMPLE,
                 Field.CHROM,
@@ -389,21 +369,29 @@ public final class TextBench {
                 Field.STRAND,
                 Field.MISMATCHES);
     fields.forEach(field -> scan.addOutputs(Output.newBuilder().setField(field)));
-    return count ? scan.addMeasures(Measure.COUNT) : scan;
+    return (asked.counts ? scan.addMeasures(Measure.COUNT) : scan).build();
   }
 
-  private long[] candidates(List<Pattern> patterns) {
-    var runs = store.open(files.stream().filter(f -> f.getKind() == FileKind.SUFFIXES).toList());
+  /** The candidates in order, each as often as an entry leads to it. */
+  private static long[] seek(Runs runs, List<Pattern> patterns) {
+    var found = LongStream.builder();
+    seek(runs.plain, runs.slack, patterns, found);
+    seek(runs.variants, 0, patterns, found);
+    return found.build().sorted().toArray();
+  }
+
+  private static void seek(
+      List<StoredFile> run, int slack, List<Pattern> patterns, LongStream.Builder found) {
+    if (run.isEmpty()) {
+      return;
+    }
+    var target = new SeekTarget(STRIDE, slack, SuffixRuns.entries(run.getFirst()), false);
     var lookups = LongStream.builder();
     for (int i = 0; i < patterns.size(); i++) {
       var probe = patterns.get(i).probe();
-      SeedPlanner.plan(probe, STRIDE, SuffixRuns.entries(runs.getFirst()))
-          .orElseThrow()
-          .lookups(probe, i, lookups);
+      SeedPlanner.plan(probe, target).orElseThrow().lookups(probe, i, lookups);
     }
-    var found = LongStream.builder();
-    SuffixRange.open(runs)
+    SuffixRange.open(run)
         .seek(lookups.build().toArray(), i -> patterns.get(i).probe(), new Cancellation(), found);
-    return found.build().sorted().distinct().toArray();
   }
 }
