@@ -12,15 +12,16 @@ unset SEQSHARD_JAVA_OPTIONS
 sleep 20
 "$program" bench --size "$size" --warm-up 15 --seconds 46 --check 2 \
   >"$SEQSHARD_HOME/bench" 2>&1 &
+generator=$!
 until grep -q Measuring "$SEQSHARD_HOME/bench"; do
-  kill -0 $!
+  kill -0 $generator
   sleep 0.2
 done
 start=$(date +%s)
 mapfile -t nodes < <(awk 1 "$SEQSHARD_HOME"/nodes/node-*.pid)
 for from in 15 45; do
   sleep $((start + from - $(date +%s)))
-  python3 "$(dirname "$0")/threads.py" 1000 15 $! "${nodes[@]}"
+  python3 "$(dirname "$0")/threads.py" 1000 15 $generator "${nodes[@]}"
 done
-wait $!
+wait $generator
 awk '$1 == "all" { print "p50", $6, "p99", $7 }' "$SEQSHARD_HOME/bench"

@@ -11,8 +11,11 @@ public final class CacheRoom {
   /** The JVM's own memory beyond the heap, and the system's. */
   private static final long OTHER_BYTES = 640L << 20;
 
-  /** The rest of the disk is for merges, uploads and files that await clean-up. */
-  private static final int DISK_SHARE = 4;
+  /**
+   * A node may hold twice its cache. The rest of the disk is for merges, uploads and files that
+   * await clean-up.
+   */
+  private static final int DISK_SHARE = 6;
 
   private CacheRoom() {}
 

@@ -3,6 +3,7 @@ package org.seqshard.cluster.replica;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import org.seqshard.wire.Range;
  */
 public final class Assigner {
   private static final int DAMPING_SHARE_OF_A_RANGE = 16;
+  private static final Duration CALM_AFTER = Duration.ofSeconds(15);
 
   private final CatalogState state;
   private final int copies;
@@ -53,7 +55,8 @@ public final class Assigner {
   public Optional<AssignGroups> changes() {
     var assign = AssignGroups.newBuilder().setBasis(state.index());
     for (List<Team> inOrder : byLayer(teams.values(), team -> team.layer)) {
-      List<Team> layer = joinSmall(inOrder);
+      List<Team> layer =
+          inOrder.getFirst().layer.isBins() && isLoading() ? inOrder : joinSmall(inOrder);
       halveLarge(layer);
       arrange(List.copyOf(hosts.values()), layer);
       for (Team team : layer) {
@@ -105,6 +108,17 @@ public final class Assigner {
       }
     }
     return placed;
+  }
+
+  /**
+   * Cells are formed between loads. Each of their many copies would receive every batch and merge.
+   */
+  private boolean isLoading() {
+    long now = System.currentTimeMillis();
+    return state.head().hasBuild()
+        || state.head().getVersionsList().stream()
+            .anyMatch(
+                version -> Math.abs(now - version.getCommittedMillis()) < CALM_AFTER.toMillis());
   }
 
   /** Joins neighbours in pairs, round after round, so that groups stay about equal. */

@@ -26,13 +26,19 @@ public final class Groups {
   private static final int FULL_RANGES_A_SUFFIX_GROUP = 4;
 
   /** Of a node's cache, for the smallest layers of suffixes, which every node holds whole. */
-  private static final double WHOLE_LAYERS_SHARE = 0.45;
+  private static final double WHOLE_LAYERS_SHARE = 0.6;
 
   /** Of a node's cache, below which a group of suffixes is not halved. */
   private static final double SUFFIX_GROUP_SHARE = 0.125;
 
   /** A cell is wide enough that a node gets no more of a usual batch: 9 s beside queries. */
   private static final double BATCH_BYTES_A_NODE = 72e6;
+
+  /**
+   * Cells of one or two nodes save most calls, so their nodes may hold and receive this many times
+   * as much. Censuses read under half of the bytes.
+   */
+  private static final double NARROW_CELL_ALLOWANCE = 2;
 
   private static final double BATCH_SAMPLES = 200;
 
@@ -58,7 +64,13 @@ public final class Groups {
     long wholeBytes = chooseWholeLayers();
     double bytes = 1.0 + layerBytes.values().stream().mapToLong(b -> b).sum() - wholeBytes;
     double batchBytes = bytes * BATCH_SAMPLES / Math.max(BATCH_SAMPLES, state.nextSampleId());
-    double most = Math.min((cacheBytes - wholeBytes) / bytes, BATCH_BYTES_A_NODE / batchBytes);
+    double byBatch = BATCH_BYTES_A_NODE / batchBytes;
+    double wide = Math.min((cacheBytes - wholeBytes) / bytes, byBatch);
+    double narrow =
+        NARROW_CELL_ALLOWANCE
+            * Math.min((cacheBytes - wholeBytes / NARROW_CELL_ALLOWANCE) / bytes, byBatch);
+    // The allowance fades out, so that a small change of size never moves much.
+    double most = Math.max(wide, narrow * Math.min(1, 2 * narrow));
     this.share = cellsPay(most, placement) ? most : 0;
   }
 

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaChoice {
   private static final int REGULAR_PEERS = 3;
 
+  /** A long step is shared with one more of a range's replicas for each so much of its work. */
+  private static final long NANOS_A_FURTHER_PEER = 200_000_000;
+
+  private static final int MOST_PEERS = 32;
+
   /** A node is given this much work before a call to one more node is worth its cost. */
   private static final long NEW_CALL_NANOS = 15_000_000;
 
@@ -33,8 +38,10 @@ final class ReplicaChoice {
   static Map<NodeLink, List<NeededRange>> assign(
       List<NeededRange> needs, long rangeNanos, long now) {
     Map<NodeLink, List<NeededRange>> byNode = new LinkedHashMap<>();
+    int peers =
+        Math.clamp(rangeNanos * needs.size() / NANOS_A_FURTHER_PEER, REGULAR_PEERS, MOST_PEERS);
     for (NeededRange need : needs) {
-      NodeLink node = best(need, byNode, rangeNanos, now);
+      NodeLink node = best(need, peers, byNode, rangeNanos, now);
       if (node != null) {
         if (!node.connected()) {
           // Connecting now, not at the call, lets the next choice see the handshake.
@@ -47,13 +54,17 @@ final class ReplicaChoice {
   }
 
   private static @Nullable NodeLink best(
-      NeededRange need, Map<NodeLink, List<NeededRange>> byNode, long rangeNanos, long now) {
+      NeededRange need,
+      int peers,
+      Map<NodeLink, List<NeededRange>> byNode,
+      long rangeNanos,
+      long now) {
     NodeLink best = null;
     long least = Long.MAX_VALUE;
     int sound = 0;
     int place = 0;
     for (NodeLink node : need.route().replicas()) {
-      if (sound == REGULAR_PEERS) {
+      if (sound == peers) {
         break;
       }
       boolean suspect = node.suspect(now);

@@ -59,19 +59,23 @@ class AssignerTest {
   void fewNodesHoldAWholeCopyWhereTheirMemoryAllows(int nodes) {
     SimulatedCluster cluster = grown(nodes, 2_600 * MB, 900 * MB);
 
-    assertEquals(2, cluster.cover(BIN_RANGE));
+    assertEquals(1, cluster.cover(BIN_RANGE));
     assertEquals(1, cluster.groupsPerNode(BIN_RANGE).getMax());
-    assertTrue(cluster.mostBytesOnANode() <= CACHE_BYTES);
+    assertTrue(cluster.mostBytesOnANode() <= 2 * CACHE_BYTES);
     assertThreeZones(cluster);
   }
 
   @Test
-  void cellsFormWhenEnoughNodesHaveJoined() {
+  void cellsFormBetweenLoadsOnceEnoughNodesHaveJoined() {
     SimulatedCluster cluster = grown(6, BIN_BYTES, SUFFIX_BYTES);
     assertEquals(3, cluster.teams(BIN_RANGE).getFirst().size());
     cluster.addNodes(94, 3);
     cluster.giveEachNode(CACHE_BYTES);
+    cluster.setBuilding(true);
+    cluster.settle();
+    assertTrue(cluster.teams(BIN_RANGE).size() > 8);
 
+    cluster.setBuilding(false);
     cluster.settle();
 
     assertTrue(cluster.teams(BIN_RANGE).size() <= 8);

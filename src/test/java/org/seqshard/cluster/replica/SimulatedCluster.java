@@ -74,6 +74,14 @@ final class SimulatedCluster {
     image.getNodesBuilderList().forEach(node -> node.setCacheBytes(cacheBytes));
   }
 
+  void setBuilding(boolean building) {
+    if (building) {
+      image.getHeadBuilder().getBuildBuilder().setId(1);
+    } else {
+      image.getHeadBuilder().clearBuild();
+    }
+  }
+
   void setSamples(int samples) {
     image.getHeadBuilder().setNextSampleId(samples);
   }
