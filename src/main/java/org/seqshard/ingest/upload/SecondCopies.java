@@ -2,9 +2,12 @@ package org.seqshard.ingest.upload;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class SecondCopies {
   private static final long BYTES_A_CALL = 64 << 20;
 
   private static final int UPLOADS_A_CALL = 1000;
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
   private static final int STEP_BYTES = 1 << 18;
 
   private final Catalog catalog;
@@ -50,6 +54,8 @@ public final class SecondCopies {
   private final Parts parts;
   private final Path scratch;
   private final Queue<Upload> waiting = new ConcurrentLinkedQueue<>();
+  private final Cache<String, SeqshardException> failing =
+      Caffeine.newBuilder().expireAfterWrite(PAUSE_AFTER_FAILURE).build();
   private final AtomicInteger arrivingTemplates = new AtomicInteger();
 
   public SecondCopies(
@@ -82,7 +88,7 @@ public final class SecondCopies {
     }
   }
 
-  /** Has the waiting uploads copied. Those that fail wait for the next call. */
+  /** Has the waiting uploads copied. Those that fail wait for a later call. */
   public synchronized void send() {
     List<Upload> failed = new ArrayList<>();
     for (List<Upload> some = takeSome(); !some.isEmpty(); some = takeSome()) {
@@ -108,7 +114,7 @@ public final class SecondCopies {
 
   /** Returns those that were not copied. */
   private List<Upload> send(String node, List<Upload> some) {
-    if (!catalog.isUp(node)) {
+    if (!catalog.isUp(node) || failing.getIfPresent(node) != null) {
       return some;
     }
     try {
@@ -121,6 +127,7 @@ public final class SecondCopies {
       return List.of();
     } catch (SeqshardException e) {
       LOG.debug("{} has not copied some uploads yet", node, e);
+      failing.put(node, e);
       return some;
     }
   }

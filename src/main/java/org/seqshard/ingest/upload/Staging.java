@@ -210,6 +210,8 @@ public final class Staging implements AutoCloseable {
       RegionSummary summary =
           RegionReader.read(file.raw(), file.name(), file.options(), contigs, stager);
       TrackStager.Staged staged = stager.finish();
+      // A sample whose files have the same two holders costs a builder one call.
+      boolean withGenome = genome.holders().contains(catalog.self().getNode());
       var upload =
           Upload.newBuilder()
               .setFile(staged.file())
@@ -217,7 +219,8 @@ public final class Staging implements AutoCloseable {
               .setRegions(staged.regions())
               .setLongestRegion(staged.longest())
               .setCut(genome.cut())
-              .setSecondNode(seconds.choose(node -> genome.holders().contains(node.getName())));
+              .setSecondNode(
+                  seconds.choose(node -> withGenome && genome.holders().contains(node.getName())));
       return new TrackReceipt(keep(upload, workspace), staged.regions(), summary.skipped());
     }
   }

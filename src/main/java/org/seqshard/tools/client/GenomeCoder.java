@@ -28,7 +28,6 @@ final class GenomeCoder implements AutoCloseable {
 
   private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
   private final int genomes;
-  private final Progress progress;
   private final Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
   private final ReentrantLock founding = new ReentrantLock();
   private final Queue<Spill> templateFiles = new ConcurrentLinkedQueue<>();
@@ -47,20 +46,19 @@ final class GenomeCoder implements AutoCloseable {
     }
   }
 
-  GenomeCoder(int genomes, Progress progress) {
+  GenomeCoder(int genomes) {
     this.genomes = genomes;
-    this.progress = progress;
   }
 
-  /** Null if the genome is best sent whole. */
-  @Nullable Coded code(InputFile fasta) {
+  /** Null, with what it has read taken back, if the genome is best sent whole. */
+  @Nullable Coded code(InputFile fasta, BytesRead read) {
     if (genomes < FEWEST_GENOMES || fasta.bytes() < SMALLEST_FILE_BYTES) {
       return null;
     }
     var pieces = new Spill(folder);
     Optional<SenderTemplate> used = Optional.empty();
     try {
-      used = code(fasta, pieces);
+      used = code(fasta, read, pieces);
       return used.map(found -> new Coded(found, pieces)).orElse(null);
     } catch (InterruptedException e) {
       throw Client.interrupted(e);
@@ -71,52 +69,45 @@ final class GenomeCoder implements AutoCloseable {
           e);
     } finally {
       if (used.isEmpty()) {
+        read.takeBack();
         pieces.close();
       }
     }
   }
 
-  private Optional<SenderTemplate> code(InputFile fasta, Spill pieces) throws InterruptedException {
+  private Optional<SenderTemplate> code(InputFile fasta, BytesRead read, Spill pieces)
+      throws InterruptedException {
     SenderTemplate current;
     founding.lockInterruptibly();
     try {
       current = template;
       if (current == null || current.isPurged()) {
-        return Optional.of(found(fasta, pieces));
+        return Optional.of(found(fasta, read, pieces));
       }
     } finally {
       founding.unlock();
     }
-    boolean related = codeAgainst(current, fasta, pieces);
+    boolean related = codeAgainst(current, fasta, read, pieces);
     noteOutcome(current, related);
     return Optional.of(current).filter(_ -> related);
   }
 
-  private SenderTemplate found(InputFile fasta, Spill pieces) {
+  private SenderTemplate found(InputFile fasta, BytesRead read, Spill pieces) {
     var words = new Spill(folder);
     templateFiles.add(words);
     var made =
         new SenderTemplate(
-            WatchedFile.read(
-                fasta, progress, in -> DeltaFasta.found(in, fasta.name(), words, pieces)));
+            WatchedFile.read(fasta, read, in -> DeltaFasta.found(in, fasta.name(), words, pieces)));
     template = made;
     return made;
   }
 
-  private boolean codeAgainst(SenderTemplate current, InputFile fasta, Spill pieces)
+  private boolean codeAgainst(SenderTemplate current, InputFile fasta, BytesRead read, Spill pieces)
       throws InterruptedException {
     cores.acquire();
     try {
       return WatchedFile.read(
-          fasta,
-          progress,
-          in -> {
-            boolean related = DeltaFasta.code(in, fasta.name(), current.index(), pieces);
-            if (!related) {
-              in.takeBack();
-            }
-            return related;
-          });
+          fasta, read, in -> DeltaFasta.code(in, fasta.name(), current.index(), pieces));
     } finally {
       cores.release();
     }

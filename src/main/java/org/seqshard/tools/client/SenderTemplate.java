@@ -50,6 +50,7 @@ final class SenderTemplate {
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.CONFLICT) {
         purged = true;
+        throw new SeqshardException(ErrorCode.UPLOAD_LOST, e.getMessage(), e);
       }
       throw e;
     } finally {

@@ -1,10 +1,9 @@
 package org.seqshard.tools.client;
 
-import java.net.URI;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -17,6 +16,11 @@ import org.seqshard.tools.client.GenomeCoder.Coded;
 
 /** Sends each sample's files to some node, and to another if that one fails. Thread-safe. */
 final class Uploader implements AutoCloseable {
+  private static final String GENOMES = "/v1/uploads/packed-genome";
+
+  /** Larger tracks go to other nodes than the few that have the template, and spare their links. */
+  private static final long LEAST_BYTES_APART = 1 << 20;
+
   private final Client client;
   private final Progress progress;
   private final GenomeCoder coder;
@@ -26,103 +30,136 @@ final class Uploader implements AutoCloseable {
   Uploader(Client client, int genomes, Progress progress) {
     this.client = client;
     this.progress = progress;
-    this.coder = new GenomeCoder(genomes, progress);
+    this.coder = new GenomeCoder(genomes);
     this.destinations = new Destinations(client.nodes(), genomes);
   }
 
   /** Tells of each receipt as it comes, since a later file may be refused. */
   SampleFiles.Sent upload(SampleFiles sample, Consumer<String> receipts) {
-    InputFile fasta = sample.fasta();
-    while (true) {
-      try (Coded coded = fasta == null ? null : coder.code(fasta)) {
-        try {
-          return onSomeNode(coded, turn -> upload(turn, sample, coded, receipts));
-        } catch (SeqshardException e) {
-          if (fasta == null || coded == null || !coded.template().isPurged()) {
-            throw e;
-          }
-          progress.sent(-fasta.bytes());
-        }
-      }
-    }
-  }
-
-  private SampleFiles.Sent onSomeNode(@Nullable Coded coded, Function<Turn, SampleFiles.Sent> job) {
     var retries = client.retries();
     while (true) {
-      SeqshardException failure;
-      try (Turn turn = destinations.take(coded == null ? null : coded.template())) {
-        try {
-          turn.bringTemplate(client, progress);
-          return job.apply(turn);
-        } catch (SeqshardException e) {
-          failure = e;
-          if (e.code() == ErrorCode.UPLOAD_LOST) {
-            turn.lostTemplate();
-            failure = new SeqshardException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
-          } else if (e.code().httpStatus() == 503) {
-            turn.avoid();
-          }
+      var attempt = new Attempt(sample, receipts);
+      try {
+        return attempt.run();
+      } catch (SeqshardException e) {
+        attempt.read.takeBack();
+        if (e.code() != ErrorCode.UPLOAD_LOST) {
+          throw e;
         }
+        retries.pauseOrThrow(passing(e));
       }
-      retries.pauseOrThrow(failure);
     }
   }
 
-  private SampleFiles.Sent upload(
-      Turn turn, SampleFiles sample, @Nullable Coded coded, Consumer<String> receipts) {
-    long done = 0;
-    try {
-      String genome = null;
-      if (sample.fasta() != null) {
-        genome = genome(turn, sample.fasta(), coded).upload();
-        receipts.accept(genome);
-        done += coded == null ? sample.fasta().bytes() : 0;
+  private static SeqshardException passing(SeqshardException failure) {
+    return new SeqshardException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+  }
+
+  /** One reading of a sample's genome. It ends with UPLOAD_LOST if another is needed. */
+  private final class Attempt {
+    private final SampleFiles sample;
+    private final Consumer<String> receipts;
+    private final BytesRead read = new BytesRead(progress::sent);
+
+    Attempt(SampleFiles sample, Consumer<String> receipts) {
+      this.sample = sample;
+      this.receipts = receipts;
+    }
+
+    SampleFiles.Sent run() {
+      InputFile fasta = sample.fasta();
+      if (fasta == null) {
+        return onSomeNode(null, (turn, own) -> tracks(turn, null, own));
       }
+      String genome;
+      try (Coded coded = coder.code(fasta, read)) {
+        if (coded == null) {
+          return onSomeNode(null, (turn, own) -> tracks(turn, whole(turn, fasta, own), own));
+        }
+        if (Loader.bytes(sample.tracks()) < LEAST_BYTES_APART) {
+          return onSomeNode(
+              coded.template(), (turn, own) -> tracks(turn, delta(turn, fasta, coded), own));
+        }
+        genome = onSomeNode(coded.template(), (turn, _) -> delta(turn, fasta, coded));
+      }
+      return onSomeNode(null, (turn, own) -> tracks(turn, genome, own));
+    }
+
+    private <T> T onSomeNode(
+        @Nullable SenderTemplate template, BiFunction<Turn, BytesRead, T> job) {
+      var retries = client.retries();
+      while (true) {
+        SeqshardException failure;
+        var own = new BytesRead(read);
+        try (Turn turn = destinations.take(template)) {
+          try {
+            turn.bringTemplate(client, progress);
+            return job.apply(turn, own);
+          } catch (SeqshardException e) {
+            own.takeBack();
+            failure = e;
+            if (e.code() == ErrorCode.UPLOAD_LOST && template != null && !template.isPurged()) {
+              turn.lostTemplate();
+              failure = passing(e);
+            } else if (e.code().httpStatus() == 503) {
+              turn.avoid();
+            }
+          }
+        }
+        retries.pauseOrThrow(failure);
+      }
+    }
+
+    private String delta(Turn turn, InputFile fasta, Coded coded) {
+      Call call =
+          Call.post(GENOMES)
+              .with("template", coded.template().name())
+              .with("second", turn.second());
+      return genome(turn, fasta, call.sending(coded.pieces().read()));
+    }
+
+    private String whole(Turn turn, InputFile fasta, BytesRead own) {
+      return WatchedFile.read(
+          fasta,
+          own,
+          in -> {
+            try (var pieces = new PackingStream(in, fasta.name())) {
+              return genome(turn, fasta, Call.post(GENOMES).sending(() -> pieces));
+            }
+          });
+    }
+
+    private String genome(Turn turn, InputFile fasta, Call call) {
+      String receipt =
+          client
+              .send(turn.node(), call.with("file", fasta.name()))
+              .json(GenomeReceipt.class)
+              .upload();
+      receipts.accept(receipt);
+      return receipt;
+    }
+
+    private SampleFiles.Sent tracks(Turn turn, @Nullable String genome, BytesRead own) {
       Call call =
           Call.post("/v1/uploads/track").with("genome", genome).with("sample", sample.name());
       Map<String, String> tracks = new HashMap<>();
-      for (var track : sample.tracks().entrySet()) {
-        String receipt = track(turn.node(), call, sample.name(), track.getValue());
-        receipts.accept(receipt);
-        tracks.put(track.getKey(), receipt);
-        done += track.getValue().file().bytes();
-      }
+      sample.tracks().forEach((name, track) -> tracks.put(name, track(turn, call, track, own)));
       return new SampleFiles.Sent(genome, tracks);
-    } catch (SeqshardException e) {
-      progress.sent(-done);
-      throw e;
     }
-  }
 
-  private GenomeReceipt genome(Turn turn, InputFile fasta, @Nullable Coded coded) {
-    Call call = Call.post("/v1/uploads/packed-genome").with("file", fasta.name());
-    if (coded != null) {
-      Call delta = call.with("template", coded.template().name()).with("second", turn.second());
-      return client
-          .send(turn.node(), delta.sending(coded.pieces().read()))
-          .json(GenomeReceipt.class);
+    private String track(Turn turn, Call call, TrackInput track, BytesRead own) {
+      Call upload =
+          call.with("options", track.options().encode()).with("file", track.file().name());
+      TrackReceipt receipt =
+          WatchedFile.read(
+              track.file(),
+              own,
+              in -> client.send(turn.node(), upload.sending(() -> in)).json(TrackReceipt.class));
+      Remarks.on(sample.name(), track.file(), receipt.regions(), receipt.skipped())
+          .forEach(progress::remark);
+      receipts.accept(receipt.upload());
+      return receipt.upload();
     }
-    return WatchedFile.read(
-        fasta,
-        progress,
-        in -> {
-          try (var pieces = new PackingStream(in, fasta.name())) {
-            return client.send(turn.node(), call.sending(() -> pieces)).json(GenomeReceipt.class);
-          }
-        });
-  }
-
-  private String track(URI node, Call call, String sample, TrackInput track) {
-    Call upload = call.with("options", track.options().encode()).with("file", track.file().name());
-    TrackReceipt receipt =
-        WatchedFile.read(
-            track.file(),
-            progress,
-            in -> client.send(node, upload.sending(() -> in)).json(TrackReceipt.class));
-    Remarks.on(sample, track.file(), receipt.regions(), receipt.skipped())
-        .forEach(progress::remark);
-    return receipt.upload();
   }
 
   @Override

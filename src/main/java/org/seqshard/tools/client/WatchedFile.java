@@ -1,6 +1,7 @@
 package org.seqshard.tools.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.ErrorCode;
@@ -10,32 +11,20 @@ import org.seqshard.formats.text.InputFile;
 /** Reports progress as a file is read, and tells a fault of the file from one of the network. */
 final class WatchedFile extends ProxyInputStream {
   private final InputFile file;
-  private final Progress progress;
-  private long bytes;
+  private final BytesRead count;
 
-  private WatchedFile(InputFile file, Progress progress) throws IOException {
+  private WatchedFile(InputFile file, BytesRead count) throws IOException {
     super(file.open());
     this.file = file;
-    this.progress = progress;
+    this.count = count;
   }
 
-  /** If the reader fails, what it has read no longer counts. */
-  static <T> T read(InputFile file, Progress progress, IOFunction<WatchedFile, T> reader) {
-    try (var in = new WatchedFile(file, progress)) {
-      try {
-        return reader.apply(in);
-      } catch (SeqshardException e) {
-        in.takeBack();
-        throw e;
-      }
+  static <T> T read(InputFile file, BytesRead count, IOFunction<InputStream, T> reader) {
+    try (var in = new WatchedFile(file, count)) {
+      return reader.apply(in);
     } catch (IOException e) {
       throw unreadable(file, e);
     }
-  }
-
-  void takeBack() {
-    progress.sent(-bytes);
-    bytes = 0;
   }
 
   static SeqshardException unreadable(InputFile file, IOException cause) {
@@ -49,8 +38,7 @@ final class WatchedFile extends ProxyInputStream {
       throw Client.interrupted(null);
     }
     if (length > 0) {
-      bytes += length;
-      progress.sent(length);
+      count.accept(length);
     }
   }
 

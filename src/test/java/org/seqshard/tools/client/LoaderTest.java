@@ -35,6 +35,9 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
+import org.seqshard.common.api.TrackReceipt;
+import org.seqshard.formats.regions.RegionOptions;
+import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.wire.PackedPiece;
@@ -47,6 +50,7 @@ class LoaderTest {
   private final Queue<Fault> uploadFaults = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> commitFaults = new ConcurrentLinkedQueue<>();
   private final List<Upload> uploads = new CopyOnWriteArrayList<>();
+  private final Queue<Fault> trackFaults = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> templateFaults = new ConcurrentLinkedQueue<>();
   private final List<String> templates = new CopyOnWriteArrayList<>();
   private final AtomicLong sentBytes = new AtomicLong();
@@ -95,6 +99,8 @@ class LoaderTest {
         templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
         replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
+      case "/v1/uploads/track" ->
+          replyUnless(trackFaults.poll(), exchange, new TrackReceipt("track", 1, 0));
       case "/v1/versions" ->
           reply(exchange, 200, Map.of("versions", List.of(Map.of("version", 6))));
       case "/v1/changes" -> replyUnless(commitFaults.poll(), exchange, new Outcome(7, true));
@@ -304,6 +310,31 @@ class LoaderTest {
       loader.batch(genomes(2, 3, true)).commit(false);
       assertEquals(List.of("null", "purged=3", "purged=3", "null"), templates);
     }
+  }
+
+  @Test
+  void genomeOfALargeTrackIsSentAgainOnlyIfLostAndCountsOnce() {
+    var track =
+        new TrackInput(InputFile.ofText("t.bed", "#".repeat(2 << 20)), RegionOptions.DEFAULT);
+    InputFile fasta = genomes(0, 1, true).getFirst().fasta();
+    var samples = List.of(new SampleInput("a", List.of(), Map.of(), fasta, Map.of("t", track)));
+    trackFaults.addAll(List.of(refusal(ErrorCode.OVERLOADED), refusal(ErrorCode.UPLOAD_LOST)));
+    var counted = new AtomicLong();
+    var progress =
+        new Progress() {
+          @Override
+          public void sent(long bytes) {
+            counted.addAndGet(bytes);
+          }
+        };
+
+    try (var client = new Client(urls().subList(0, 1), "token", null, Duration.ofMinutes(5));
+        var loader = new Loader(client, 4, progress, SentSamples.UNNOTED)) {
+      loader.batch(samples).commit(false);
+    }
+
+    assertEquals(2, uploads.size());
+    assertEquals(Loader.bytes(samples), counted.get());
   }
 
   @Test
