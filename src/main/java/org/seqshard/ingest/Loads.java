@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -200,10 +201,15 @@ public final class Loads implements AutoCloseable {
     return builds.report().map(BuildProgress::status);
   }
 
-  /** What this node directs, in a line. */
+  /** The build that this node directs, and the changes that wait here, in a line each. */
   public List<String> tasks() {
-    return builds.ownReport().map(report -> BuildProgress.status(report).describe()).stream()
-        .toList();
+    List<String> lines = new ArrayList<>();
+    builds.ownReport().ifPresent(report -> lines.add(BuildProgress.status(report).describe()));
+    int waiting = batches.waiting();
+    if (waiting > 0) {
+      lines.add("changes that wait for a build: " + waiting);
+    }
+    return lines;
   }
 
   public void discard(List<String> uploads) {

@@ -18,6 +18,10 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
   void run(CatalogState begun, Range range, List<FileRef> inputs) {
     // The pin keeps clean-up off the outputs, however long the merge takes.
     try (var _ = catalog.pin()) {
+      if (!still(catalog.current(), range).getFilesList().containsAll(inputs)) {
+        throw new SeqshardException(
+            ErrorCode.CONFLICT, "Another thread has just merged the files.");
+      }
       List<Recipe> merged =
           new Rewriter(store, begun).merge(inputs, range.getLow(), range.getHigh());
       CatalogState state = catalog.current();

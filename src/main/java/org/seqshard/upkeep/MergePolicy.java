@@ -1,5 +1,6 @@
 package org.seqshard.upkeep;
 
+import com.google.errorprone.annotations.Immutable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,19 +16,27 @@ import org.seqshard.wire.FileRef;
  */
 enum MergePolicy {
   /** While loads keep coming, writing little matters most. */
-  LOADING(1, 3),
-  /** Afterwards, reading few files does. */
-  QUIET(8, 2);
+  LOADING(new Rule(2, 2), new Rule(1, 3)),
+  /** Afterwards, reading few files does. A batch of 200 is merged into 9,000 samples' text. */
+  QUIET(new Rule(64, 2), new Rule(8, 2));
+
+  @Immutable
+  private record Rule(int mostTimesTheRest, int leastFiles) {}
 
   /** Smaller files cost more to look in than to write again. */
   private static final long FLOOR_BYTES = 128 << 10;
 
-  private final int mostTimesTheRest;
-  private final int leastFiles;
+  private final Rule eager;
+  private final Rule usual;
 
-  MergePolicy(int mostTimesTheRest, int leastFiles) {
-    this.mostTimesTheRest = mostTimesTheRest;
-    this.leastFiles = leastFiles;
+  MergePolicy(Rule eager, Rule usual) {
+    this.eager = eager;
+    this.usual = usual;
+  }
+
+  private Rule ruleFor(FileKind kind) {
+    // Each of these costs a count a look-up for every candidate.
+    return kind == FileKind.TEXT || kind == FileKind.MARKS ? eager : usual;
   }
 
   /** Of any kinds; none if no merge is due. */
@@ -36,16 +45,17 @@ enum MergePolicy {
     for (List<FileRef> ofKind : byKind(files)) {
       List<FileRef> ascending =
           ofKind.stream().sorted(Comparator.comparingLong(FileRef::getBytes)).toList();
+      Rule rule = ruleFor(ofKind.getFirst().getKind());
       int count = 0;
       long smallerBytes = 0;
       for (int i = 0; i < ascending.size(); i++) {
         long bytes = Math.max(FLOOR_BYTES, ascending.get(i).getBytes());
-        if (bytes <= mostTimesTheRest * smallerBytes) {
+        if (bytes <= rule.mostTimesTheRest * smallerBytes) {
           count = i + 1;
         }
         smallerBytes += bytes;
       }
-      chosen.addAll(ascending.subList(0, count < leastFiles ? 0 : count));
+      chosen.addAll(ascending.subList(0, count < rule.leastFiles ? 0 : count));
     }
     return chosen;
   }

@@ -3,22 +3,26 @@ package org.seqshard.upkeep;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.replica.Groups;
+import org.seqshard.ingest.table.BuildWidth;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.SampleRecord;
 
-/** Decides which of this node's ranges to merge or split next. Not thread-safe. */
+/** Decides which of this node's ranges to merge or split next. Thread-safe. */
 final class Rewrites {
   static final Duration QUIET_AFTER = Duration.ofSeconds(10);
 
@@ -32,7 +36,10 @@ final class Rewrites {
   private final InstantSource clock;
 
   /** By range id, the fingerprint of files that had no place to cut at. */
-  private final Map<Integer, Long> indivisible = new HashMap<>();
+  private final Map<Integer, Long> indivisible = new ConcurrentHashMap<>();
+
+  /** The ids of the ranges that a thread has taken. */
+  private final Set<Integer> taken = ConcurrentHashMap.newKeySet();
 
   private long version;
   private Instant quietFrom = Instant.MIN;
@@ -46,8 +53,12 @@ final class Rewrites {
     this.clock = clock;
   }
 
-  /** Does the most pressing merge or split. Returns false if none is due. */
-  boolean step(Survey survey) {
+  /**
+   * Does the most pressing merge or split. Returns false if none is due.
+   *
+   * @param later runs the end of a split, which waits for the running build
+   */
+  boolean step(Survey survey, Executor later) {
     MergePolicy policy = policy(survey.state());
     List<Range> own =
         survey.held().stream()
@@ -55,31 +66,59 @@ final class Rewrites {
             .filter(range -> !tasks.isResting(range) && !isBeingCopied.test(range))
             .sorted(Comparator.comparingInt(Range::getFilesCount).reversed())
             .toList();
-    Set<Integer> tooLarge = tooLarge(survey);
+    Set<Integer> tooLarge = own.isEmpty() ? Set.of() : tooLarge(survey);
     for (Range range : own) {
-      long fingerprint = Ranges.fingerprint(range.getFilesList());
-      if (tooLarge.contains(range.getId())
-          && indivisible.getOrDefault(range.getId(), 0L) != fingerprint) {
-        tasks.run(range, "splitting range " + range.getId(), () -> split(range, fingerprint));
-        return true;
-      }
+      boolean splits =
+          tooLarge.contains(range.getId())
+              && indivisible.getOrDefault(range.getId(), 0L)
+                  != Ranges.fingerprint(range.getFilesList());
       List<FileRef> inputs = policy.choose(range.getFilesList());
-      if (!inputs.isEmpty()) {
-        String what = "merging %d files of range %d".formatted(inputs.size(), range.getId());
-        tasks.run(range, what, () -> merge.run(survey.state(), range, inputs));
+      if ((splits || !inputs.isEmpty()) && taken.add(range.getId())) {
+        if (splits) {
+          split(range, later);
+        } else {
+          String what = "merging %d files of range %d".formatted(inputs.size(), range.getId());
+          runAndRelease(range, what, () -> merge.run(survey.state(), range, inputs));
+        }
         return true;
       }
     }
     return false;
   }
 
-  private void split(Range range, long fingerprint) {
-    if (!split.run(range)) {
-      indivisible.put(range.getId(), fingerprint);
+  private void split(Range range, Executor later) {
+    String what = "splitting range " + range.getId();
+    List<Runnable> rest = new ArrayList<>();
+    try {
+      tasks.run(
+          range,
+          what,
+          () ->
+              split
+                  .prepare(range)
+                  .ifPresentOrElse(
+                      rest::add,
+                      () ->
+                          indivisible.put(
+                              range.getId(), Ranges.fingerprint(range.getFilesList()))));
+    } finally {
+      if (rest.isEmpty()) {
+        taken.remove(range.getId());
+      } else {
+        later.execute(() -> runAndRelease(range, what, rest.getFirst()));
+      }
     }
   }
 
-  private MergePolicy policy(CatalogState state) {
+  private void runAndRelease(Range range, String what, Runnable work) {
+    try {
+      tasks.run(range, what, work);
+    } finally {
+      taken.remove(range.getId());
+    }
+  }
+
+  private synchronized MergePolicy policy(CatalogState state) {
     if (state.version() != version || state.build().isPresent()) {
       version = state.version();
       quietFrom = clock.instant().plus(QUIET_AFTER);
@@ -103,7 +142,7 @@ final class Rewrites {
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       List<Range> ranges = state.ranges(kind);
       ranges.stream().filter(r -> Ranges.bytes(r) > limit).forEach(range -> ids.add(range.getId()));
-      int lacking = Groups.leastRanges(kind, survey.placement().members()) - ranges.size();
+      int lacking = least(kind, survey) - ranges.size();
       if (lacking > 0) {
         ranges.stream()
             .filter(range -> Ranges.bytes(range) > limit / SMALLEST_SPREAD_DIVISOR)
@@ -113,5 +152,15 @@ final class Rewrites {
       }
     }
     return ids;
+  }
+
+  private static int least(RangeKind kind, Survey survey) {
+    if (kind == RangeKind.SUFFIX_RANGE) {
+      return Groups.leastRanges(kind, survey.placement().members());
+    }
+    // The newest sample stands for the cohort: this is asked twice a second.
+    List<SampleRecord> samples = survey.state().samples();
+    return BuildWidth.binRanges(
+        survey.state(), samples.isEmpty() ? 0 : samples.getLast().getBases(), 0);
   }
 }

@@ -1,6 +1,5 @@
 package org.seqshard.upkeep;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,12 +8,14 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
+import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.Bound;
-import org.seqshard.wire.BuildRecord;
+import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
@@ -23,48 +24,62 @@ import org.seqshard.wire.SplitRange;
 
 /**
  * Halves a range. The catalog refuses that during a build, so the halves are written and copied
- * beforehand, and only what builds add meanwhile is left to do in the gap between two. If no gap
- * comes, the split takes a build's turn itself.
+ * beforehand, and only what builds add meanwhile is left to do in the gap between two. The next
+ * build leaves that gap to all splits that wait. One that misses it twice takes a turn itself.
  */
 record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns) {
   private static final int GAPS_AWAITED = 2;
   private static final Duration LOOK_EVERY = Duration.ofMillis(20);
 
-  /** Returns false if the range has no place to cut at. */
-  boolean run(Range range) {
-    Optional<Bound> cut = Rewriter.median(range, store);
-    if (cut.isEmpty()) {
-      return false;
-    }
-    try (var _ = catalog.pin()) {
-      var halves = new Halves(range, cut.get());
-      for (int gap = 0; gap < GAPS_AWAITED; gap++) {
-        Command.Builder split = halves.catchUp();
-        Optional<BuildRecord> build = catalog.current().build();
-        if (build.isPresent()) {
-          awaitEnd(build.get());
-          split = halves.catchUp();
-        }
-        Outcome outcome = catalog.submit(split);
-        if (!(outcome instanceof Outcome.Refused)) {
-          outcome.orThrow();
-          return true;
-        }
-      }
-      try (var turn = turns.take()) {
-        Command.Builder split = halves.catchUp();
-        split.getSplitRangeBuilder().setBuild(turn.id());
-        catalog.submit(split).orThrow();
-      }
-    }
-    return true;
+  /**
+   * Writes the halves, and returns the rest of the work, which mostly waits and must be run. Empty
+   * if the range has no place to cut at.
+   */
+  Optional<Runnable> prepare(Range range) {
+    return Rewriter.median(range, store).map(cut -> prepare(new Halves(range, cut)));
   }
 
-  private void awaitEnd(BuildRecord build) {
-    while (catalog.current().build().equals(Optional.of(build))
-        && catalog.isUp(build.getBuilder().getNode())
-        && !Thread.currentThread().isInterrupted()) {
-      Uninterruptibles.sleepUninterruptibly(LOOK_EVERY);
+  private Runnable prepare(Halves halves) {
+    StateHold pin = catalog.pin();
+    try {
+      var _ = halves.catchUp();
+    } catch (RuntimeException | Error e) {
+      pin.close();
+      throw e;
+    }
+    return () -> {
+      try (pin) {
+        commit(halves);
+      }
+    };
+  }
+
+  private void commit(Halves halves) {
+    for (int gap = 0; gap < GAPS_AWAITED; gap++) {
+      awaitGap(halves.original.getId());
+      Outcome outcome = catalog.submit(halves.catchUp());
+      if (!(outcome instanceof Outcome.Refused)) {
+        outcome.orThrow();
+        return;
+      }
+    }
+    try (var turn = turns.take()) {
+      Command.Builder split = halves.catchUp();
+      split.getSplitRangeBuilder().setBuild(turn.id());
+      catalog.submit(split).orThrow();
+    }
+  }
+
+  private void awaitGap(int range) {
+    while (true) {
+      CatalogHead head = catalog.current().head();
+      if (!head.getBuild().hasBuilder() || !catalog.isUp(head.getBuild().getBuilder().getNode())) {
+        return;
+      }
+      if (!head.getWaitingSplitsList().contains(range)) {
+        catalog.submit(Command.newBuilder().setQueueSplit(range)).orThrow();
+      }
+      Tries.pause(LOOK_EVERY);
     }
   }
 

@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.Foreground;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.wire.Command;
@@ -26,6 +30,11 @@ public final class Upkeep implements AutoCloseable {
   private static final Duration TIDY_EVERY = Duration.ofSeconds(2);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
 
+  /** One more than the cores that merges may use, since each also waits for its copies. */
+  private static final int REWRITE_THREADS = 1 + Math.ceilDiv(Foreground.BULK_THREADS, 2);
+
+  private final ExecutorService splitEnds =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("upkeep-split").factory());
   private final Catalog catalog;
   private final Surveyor surveyor;
   private final List<Tasks> tasks;
@@ -76,7 +85,10 @@ public final class Upkeep implements AutoCloseable {
     repeat("assign", Thread.NORM_PRIORITY, LOOK_EVERY, this::assign);
     repeat("repair", Thread.NORM_PRIORITY, LOOK_EVERY, this::repair);
     // Merges and splits get the time that queries leave.
-    repeat("rewrite", Thread.MIN_PRIORITY, LOOK_EVERY, this::rewrite);
+    for (int i = 0; i < REWRITE_THREADS; i++) {
+      repeat(
+          "rewrite", Thread.MIN_PRIORITY, LOOK_EVERY.multipliedBy(i + 1), () -> rewrite(splitEnds));
+    }
     repeat("tidy", Thread.NORM_PRIORITY, TIDY_EVERY, this::tidy);
   }
 
@@ -111,10 +123,14 @@ public final class Upkeep implements AutoCloseable {
   }
 
   boolean rewrite() {
+    return rewrite(Runnable::run);
+  }
+
+  private boolean rewrite(Executor later) {
     return surveyor
         .survey()
         .filter(survey -> !survey.state().awaitsMigration())
-        .map(rewrites::step)
+        .map(survey -> rewrites.step(survey, later))
         .orElse(false);
   }
 
@@ -154,6 +170,7 @@ public final class Upkeep implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    splitEnds.shutdownNow();
     threads.forEach(Thread::interrupt);
     threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_WITHIN));
   }

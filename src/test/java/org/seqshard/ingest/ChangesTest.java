@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -348,6 +349,51 @@ class ChangesTest {
 
     waiters.forEach(CompletableFuture::join);
     assertEquals(cluster.nodes.reversed().stream().map(node -> node.name).toList(), order);
+  }
+
+  @Test
+  void changesThatWaitAreBuiltAsOneAndKeepTheirOwnOutcomes() {
+    cluster.load(COHORT.samples(0, 1));
+    List<Change> changes = new ArrayList<>();
+    IntStream.range(1, 4).forEach(i -> changes.add(cluster.upload(COHORT.samples(i, i + 1))));
+    var genes =
+        Map.of(
+            "more",
+            cluster
+                .nodes
+                .getFirst()
+                .upload(first.tracks().get(Cohort.GENE), new TrackTarget.OfSample(first.name())));
+    changes.add(
+        new Change(List.of(new Change.Sample(first.name(), null, null, null, genes)), false, null));
+    var builds = new AtomicInteger();
+    LoadCluster.Node builder = cluster.nodes.getFirst();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    try (var _ = builder.loads.turns().take()) {
+      for (Change change : changes) {
+        Loads taker = cluster.nodes.get(outcomes.size() % 3).loads;
+        outcomes.add(
+            CompletableFuture.supplyAsync(
+                () -> taker.commit(change, Optional.of(1L)), Thread::startVirtualThread));
+        assertTrue(
+            Patience.await(
+                Duration.ofMinutes(1),
+                () ->
+                    builder
+                        .loads
+                        .tasks()
+                        .equals(List.of("changes that wait for a build: " + outcomes.size()))));
+      }
+      assertEquals(2, cluster.commit(new Change(null, false, List.of(first.name()))).version());
+      cluster.catalog.beforeSubmit = command -> builds.addAndGet(command.hasBeginBuild() ? 1 : 0);
+    }
+
+    assertEquals(
+        List.of(3L, 4L, 5L),
+        outcomes.stream().limit(3).map(outcome -> outcome.join().version()).toList());
+    assertThrows(CompletionException.class, outcomes.getLast()::join);
+    assertEquals(1, builds.get());
+    assertEquals(2, cluster.catalog.state().dataset(4).samples().size());
+    cluster.assertHoldsExactly(COHORT.samples(1, 4));
   }
 
   @Test

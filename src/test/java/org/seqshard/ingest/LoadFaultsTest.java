@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -158,6 +159,57 @@ class LoadFaultsTest {
     assertEquals(3, cluster.catalog.state().version());
     assertFalse(cluster.catalog.state().build().isPresent());
     cluster.assertHoldsExactly(COHORT.samples(0, 1));
+  }
+
+  @Test
+  void nextCoordinatorTakesUpTheTasksOfOneThatDied() {
+    cluster.load(COHORT.samples(0, 1));
+    Node next = cluster.nodes.get(1);
+    Change batch = new Change(List.of(next.upload(COHORT.sample(1))), false, null);
+    var dead = new CompletableFuture<Void>();
+    onceBefore(
+        "MergeSuffixes",
+        () -> {
+          coordinator.kill();
+          dead.complete(null);
+        });
+    var _ =
+        CompletableFuture.runAsync(
+            () -> coordinator.loads.commit(batch, Optional.empty()), Thread::startVirtualThread);
+    dead.join();
+    // A task that ran again would need them.
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("BuildBins")) {
+            next.loads.discard(batch.uploads());
+          }
+        };
+
+    assertEquals(new Outcome(2, true), next.loads.commit(batch, Optional.empty()));
+
+    cluster.assertTwoLiveCopies();
+    cluster.assertHoldsExactly(COHORT.samples(0, 2));
+  }
+
+  @Test
+  void loadGoesRoundACutLink() {
+    cluster.load(COHORT.samples(0, 1));
+    Change batch = new Change(List.of(coordinator.upload(COHORT.sample(1))), false, null);
+    Set<String> cut = Set.of(cluster.nodes.get(1).name, cluster.nodes.get(2).name);
+    cluster.beforeCall =
+        call -> {
+          if (cut.contains(call.node())
+              && cut.contains(call.caller().name)
+              && !call.node().equals(call.caller().name)) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+        };
+
+    assertEquals(new Outcome(2, true), coordinator.loads.commit(batch, Optional.empty()));
+
+    cluster.beforeCall = _ -> {};
+    cluster.assertTwoLiveCopies();
+    cluster.assertHoldsExactly(COHORT.samples(0, 2));
   }
 
   @Test

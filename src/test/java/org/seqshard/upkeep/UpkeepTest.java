@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -27,9 +28,11 @@ import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.BitRot;
 import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileKind;
@@ -81,6 +84,30 @@ class UpkeepTest {
 
       assertEquals(ranges + 1, test.state().ranges().size());
       test.cluster.assertHoldsExactly(test.loaded);
+    }
+  }
+
+  @Test
+  void nextBuildLeavesAGapForASplitThatWaits() {
+    try (var test = new SteppedCluster(folder, 3, 1 << 18)) {
+      test.loadTooFewRanges();
+      int ranges = test.state().ranges().size();
+      BuildTurns turns = test.node(0).loads.turns();
+      CompletableFuture<Boolean> split;
+      try (var _ = turns.take()) {
+        split =
+            CompletableFuture.supplyAsync(
+                () -> test.step(Upkeep::rewrite), Thread::startVirtualThread);
+        assertTrue(
+            Patience.await(
+                Duration.ofMinutes(1), () -> test.state().head().getWaitingSplitsCount() > 0));
+      }
+
+      try (var _ = turns.take()) {
+        assertEquals(ranges + 1, test.state().ranges().size());
+      }
+
+      assertTrue(split.join());
     }
   }
 

@@ -35,7 +35,7 @@ final class Builds {
     // Those ahead have let their turn pass, and join again if they still wait.
     List<String> queue = List.copyOf(draft.head.getBuildQueueList());
     int place = queue.indexOf(begin.getBuilder().getNode());
-    draft.head.clearBuildQueue();
+    draft.head.clearBuildQueue().clearWaitingSplits();
     draft.head.addAllBuildQueue(place < 0 ? List.of() : queue.subList(place + 1, queue.size()));
   }
 

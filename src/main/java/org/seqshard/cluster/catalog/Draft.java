@@ -47,6 +47,7 @@ final class Draft {
       case REMOVE_NODE -> Membership.remove(this, command.getRemoveNode().getNode());
       case SET_VOTERS -> Membership.setVoters(this, command.getSetVoters());
       case QUEUE_BUILD -> Builds.queue(this, command.getQueueBuild());
+      case QUEUE_SPLIT -> RangeChanges.queueSplit(this, command.getQueueSplit());
       case BEGIN_BUILD -> Builds.begin(this, command.getBeginBuild(), millis);
       case END_BUILD -> Builds.end(this, command.getEndBuild().getBuild());
       case COMMIT_VERSION -> Builds.commit(this, command.getCommitVersion(), millis);

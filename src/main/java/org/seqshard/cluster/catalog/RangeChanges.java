@@ -86,11 +86,20 @@ final class RangeChanges {
     }
   }
 
+  static void queueSplit(Draft draft, int range) {
+    if (!draft.head.getWaitingSplitsList().contains(draft.range(range).getId())) {
+      draft.head.addWaitingSplits(range);
+    }
+  }
+
   static void split(Draft draft, SplitRange split) {
     require(
         !draft.head.getBuild().hasBuilder() || draft.head.getBuild().getId() == split.getBuild(),
         "A split waits for the build.");
     Range range = unchanged(draft, split.getRange(), split.getBasis());
+    List<Integer> waiting =
+        draft.head.getWaitingSplitsList().stream().filter(id -> id != range.getId()).toList();
+    draft.head.clearWaitingSplits().addAllWaitingSplits(waiting);
     List<NewRange> parts = split.getPartsList();
     require(
         !parts.isEmpty()

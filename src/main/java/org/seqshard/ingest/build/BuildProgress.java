@@ -45,7 +45,7 @@ public final class BuildProgress {
 
   synchronized void note(SeqshardException failure) {
     failures++;
-    lastFailure = ", the last with: " + failure.getMessage();
+    lastFailure = " The last: " + failure.getMessage();
   }
 
   synchronized BuildReport report() {
@@ -71,7 +71,7 @@ public final class BuildProgress {
 
   synchronized String summary() {
     endStep();
-    return "%d samples took, in ms: %s. The longest pull took %d. %d orders failed%s."
+    return "%d samples took, in ms: %s. The longest pull took %d. %d orders failed.%s"
         .formatted(report.getSamples(), millisByStep, longestPullMillis, failures, lastFailure);
   }
 }

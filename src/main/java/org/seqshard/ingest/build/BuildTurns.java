@@ -28,7 +28,10 @@ public final class BuildTurns {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
   public static final int MOST_WAITING = 64;
 
-  /** For each node ahead in the queue, which may be slow to hear of its turn or have given up. */
+  /**
+   * For each node ahead in the queue, which may be slow to hear of its turn or have given up. And
+   * for all waiting splits together, counted from the last that was made.
+   */
   private static final Duration TURN_KEPT_FOR = Duration.ofSeconds(5);
 
   private final Catalog catalog;
@@ -127,6 +130,7 @@ public final class BuildTurns {
 
   private BuildRecord register() {
     var unused = Stopwatch.createStarted();
+    int splits = 0;
     while (true) {
       CatalogState state;
       // A pin fails where the voters are out of reach, and so ends the wait.
@@ -138,14 +142,17 @@ public final class BuildTurns {
           running
               .map(b -> !b.hasBuilder() || isOwn(b) || calls.isGone(b.getBuilder().getNode()))
               .orElse(true);
-      if (!free) {
+      if (!free || state.head().getWaitingSplitsCount() < splits) {
         unused.reset().start();
       }
+      splits = state.head().getWaitingSplitsCount();
       String self = catalog.self().getNode();
       List<String> queue = state.head().getBuildQueueList();
       long ahead =
           queue.stream().takeWhile(n -> !n.equals(self)).filter(n -> !calls.isGone(n)).count();
-      if (free && unused.elapsed().compareTo(TURN_KEPT_FOR.multipliedBy(ahead)) >= 0) {
+      if (free
+          && unused.elapsed().compareTo(TURN_KEPT_FOR.multipliedBy(ahead + Math.min(1, splits)))
+              >= 0) {
         var begin =
             BeginBuild.newBuilder()
                 .setBuilder(catalog.self())

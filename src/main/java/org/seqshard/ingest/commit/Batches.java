@@ -67,6 +67,10 @@ public final class Batches {
     }
   }
 
+  public synchronized int waiting() {
+    return waiting.size();
+  }
+
   private synchronized void enqueue(Waiting change) {
     if (waiting.size() >= BuildTurns.MOST_WAITING) {
       throw BuildTurns.tooManyWaiting();

@@ -248,7 +248,7 @@ final class Copying {
     return crew.isLive(node) && !isStuck(node);
   }
 
-  private boolean isStuck(Holder node) {
+  boolean isStuck(Holder node) {
     return isStuck(keeps, node) || isStuck(copies, node);
   }
 

@@ -154,7 +154,8 @@ final class Making {
         builders(task, crew).stream()
             .filter(node -> lanes.open(node) < crew.threads(node.getNode()) + extraOrders)
             .min(
-                Comparator.<Holder>comparingDouble(
+                Comparator.<Holder, Boolean>comparing(copying::isStuck)
+                    .thenComparingDouble(
                         node -> (double) lanes.open(node) / crew.threads(node.getNode()))
                     .thenComparing(Holder::getNode, crew.placement.asBuilders(task.row.range)));
     builder.ifPresent(node -> send(task, node, crew, true));

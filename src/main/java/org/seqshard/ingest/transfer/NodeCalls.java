@@ -14,6 +14,7 @@ import org.seqshard.cluster.net.Peer;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcErrors;
 import org.seqshard.cluster.net.Timing;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.IngestGrpc;
 import org.seqshard.wire.IngestGrpc.IngestBlockingStub;
@@ -46,7 +47,12 @@ public final class NodeCalls {
         peers.health().of(node).heard();
         return answer;
       } catch (StatusRuntimeException | SeqshardException e) {
-        throw blame(node, RpcErrors.fromStatus(node, e));
+        throw blame(
+            node,
+            context.isCancelled()
+                ? new SeqshardException(
+                    ErrorCode.UNAVAILABLE, node + " is down or out of reach.", e)
+                : RpcErrors.fromStatus(node, e));
       } finally {
         running.remove(context);
         context.detach(before);

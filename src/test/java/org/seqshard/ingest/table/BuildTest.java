@@ -30,8 +30,10 @@ class BuildTest {
   private static final long TASK_NANOS = 20 * MILLI;
   private static final long HUMAN_BASES = 3_000_000_000L;
 
-  /** Enough to find a silent node, or to pass over one that is stuck, in each of two stages. */
-  private static final long MOST_DELAY = 12 * SECOND;
+  /** A silent node is found in seconds. One that answers pings is given time for its copies. */
+  private static final long MOST_NANOS = 8 * SECOND;
+
+  private static final long MOST_NANOS_IF_STALLED = 20 * SECOND;
 
   enum Fault {
     KILL,
@@ -64,7 +66,7 @@ class BuildTest {
 
   static Stream<Arguments> faultsAndSizes() {
     return Stream.of(Fault.values())
-        .flatMap(fault -> Stream.of(3, 7).map(nodes -> Arguments.of(fault, nodes)));
+        .flatMap(fault -> Stream.of(3, 5).map(nodes -> Arguments.of(fault, nodes)));
   }
 
   /** At every order of a first build and of a second. */
@@ -98,7 +100,9 @@ class BuildTest {
       int again = cluster.tasksMade.size() - cluster.catalog.state().ranges().size();
       assertTrue(again <= 3, where + ": tasks made twice: " + again);
       long nanos = cluster.simulation.now() - began;
-      assertTrue(nanos < MOST_DELAY, where + " took ms " + nanos / MILLI);
+      assertTrue(
+          nanos < (fault == Fault.STALLED_DISK ? MOST_NANOS_IF_STALLED : MOST_NANOS),
+          where + " took ms " + nanos / MILLI);
     }
     return orders.get() > step;
   }

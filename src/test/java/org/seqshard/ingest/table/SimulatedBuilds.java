@@ -211,7 +211,7 @@ final class SimulatedBuilds {
         if (tried == MOST_TRIES) {
           throw e;
         }
-        simulation.runFor(tried * 200 * MILLI);
+        simulation.runFor(200 * MILLI * tried);
       }
     }
   }
