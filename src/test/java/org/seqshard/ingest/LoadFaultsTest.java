@@ -73,9 +73,10 @@ class LoadFaultsTest {
     if (stored > 0) {
       cluster.load(COHORT.samples(0, stored));
     }
+    Change batch = cluster.upload(COHORT.samples(stored, 4));
     var struck = onceBefore(step, cluster.nodes.get(victim)::kill);
 
-    Outcome outcome = loadAsAClientWould(COHORT.samples(stored, 4));
+    Outcome outcome = commitAsAClientWould(batch, COHORT.samples(stored, 4));
 
     assertTrue(struck.get());
     assertEquals(stored + 1, outcome.version());
@@ -277,8 +278,7 @@ class LoadFaultsTest {
   }
 
   /** Starts again, once, if its own node died or uploads were lost. */
-  private Outcome loadAsAClientWould(List<SampleInput> samples) {
-    Change batch = cluster.upload(samples);
+  private Outcome commitAsAClientWould(Change batch, List<SampleInput> samples) {
     try {
       return coordinator.loads.commit(batch, Optional.empty());
     } catch (SeqshardException e) {

@@ -36,8 +36,10 @@ import org.seqshard.wire.TaskResult;
  * </pre>
  */
 final class Making {
-  private static final int LATE_TIMES_MEAN = 3;
-  private static final Duration SLACK = Duration.ofSeconds(2);
+  /** Soon, since a second try only ever goes to a node that would otherwise be idle. */
+  private static final double LATE_TIMES_MEAN = 1.5;
+
+  private static final Duration SLACK = Duration.ofSeconds(1);
 
   private final World world;
   private final Lanes lanes;
@@ -138,9 +140,10 @@ final class Making {
   }
 
   private boolean isLate(Task task) {
+    // Each further try waits longer, or all idle replicas would end up at the one large task.
     return timedTasks > 0
         && world.nanos() - task.startedNanos
-            > LATE_TIMES_MEAN * timedNanos / timedTasks + SLACK.toNanos();
+            > task.running.size() * (LATE_TIMES_MEAN * timedNanos / timedTasks + SLACK.toNanos());
   }
 
   private boolean start(Task task, Crew crew, int extraOrders) {
@@ -157,6 +160,7 @@ final class Making {
                 Comparator.<Holder, Boolean>comparing(copying::isStuck)
                     .thenComparingDouble(
                         node -> (double) lanes.open(node) / crew.threads(node.getNode()))
+                    .thenComparing(node -> !task.before.keepers.contains(node))
                     .thenComparing(Holder::getNode, crew.placement.asBuilders(task.row.range)));
     builder.ifPresent(node -> send(task, node, crew, true));
     return builder.isPresent();
@@ -166,14 +170,12 @@ final class Making {
     return !task.failed.contains(node) && !task.running.contains(node);
   }
 
-  /** The nodes that need fetch the least. Throws if the task can never run. */
+  /** The replicas, or else a stand-in. Throws if the task can never run. */
   private static List<Holder> builders(Task task, Crew crew) {
-    for (List<Holder> nodes :
-        List.of(crew.live(task.before.keepers), crew.replicas(task.row.range))) {
-      List<Holder> untried = nodes.stream().filter(node -> mayTry(task, node)).toList();
-      if (!untried.isEmpty()) {
-        return untried;
-      }
+    List<Holder> untried =
+        crew.replicas(task.row.range).stream().filter(node -> mayTry(task, node)).toList();
+    if (!untried.isEmpty()) {
+      return untried;
     }
     if (task.running.stream().anyMatch(crew::isLive)) {
       return List.of();

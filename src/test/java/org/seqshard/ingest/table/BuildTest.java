@@ -176,7 +176,7 @@ class BuildTest {
 
   /** Replicas are whole, and each new run has the suffixes of just the text that was committed. */
   private static void assertSound(SimulatedBuilds cluster, Set<FileRef> earlier, String where) {
-    Set<FileRef> staged = new HashSet<>();
+    Set<FileRef> text = new HashSet<>();
     for (Range range : cluster.catalog.state().ranges()) {
       assertTrue(range.getReplicasCount() >= 2, where);
       range
@@ -190,9 +190,9 @@ class BuildTest {
                   .filter(file -> cluster.madeFrom.containsKey(file) && !earlier.contains(file))
                   .toList());
       if (range.getKind() == RangeKind.BIN_RANGE) {
-        staged.addAll(cluster.madeFrom.get(added));
+        text.addAll(cluster.madeFrom.get(added));
       } else {
-        assertEquals(staged, cluster.madeFrom.get(added), where);
+        assertEquals(text, cluster.madeFrom.get(added), where);
       }
     }
   }

@@ -53,13 +53,13 @@ final class SimulatedBuilds {
 
   final Simulation simulation;
   final MemoryCatalog catalog;
-  final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  final Map<String, SimulatedBuilder> nodes = new LinkedHashMap<>();
   final long taskNanos;
 
   /** A node's name for each task that it has done. */
   final Multiset<String> tasksMade = HashMultiset.create();
 
-  /** For a text file the suffixes staged with it, and for a run those merged into it. */
+  /** For each file of a build, the text files that it is or points into. */
   final Map<FileRef, Set<FileRef>> madeFrom = new HashMap<>();
 
   /** Called with the node, before each order is sent. */
@@ -76,8 +76,13 @@ final class SimulatedBuilds {
     List<String> names = IntStream.range(0, size).mapToObj(i -> "node" + i).toList();
     this.catalog =
         new MemoryCatalog(
-            Settings.newBuilder().setMinCopies(2).setRangeBytes(256 << 20).build(), names);
-    names.forEach(name -> nodes.put(name, new SimulatedNode(name, this)));
+            Settings.newBuilder()
+                .setMinCopies(2)
+                .setRangeBytes(256 << 20)
+                .setDeepAt(Integer.MAX_VALUE)
+                .build(),
+            names);
+    names.forEach(name -> nodes.put(name, new SimulatedBuilder(name, this)));
     this.coordinator = names.getFirst();
   }
 
@@ -95,7 +100,7 @@ final class SimulatedBuilds {
         .build();
   }
 
-  SimulatedNode node(String name) {
+  SimulatedBuilder node(String name) {
     return requireNonNull(nodes.get(name));
   }
 
@@ -105,7 +110,7 @@ final class SimulatedBuilds {
   }
 
   void restart(String name) {
-    SimulatedNode node = node(name);
+    SimulatedBuilder node = node(name);
     CatalogState state = catalog.state();
     node.restart(state.ranges());
     silentSince.remove(name);
@@ -144,7 +149,7 @@ final class SimulatedBuilds {
 
   /** Fails at once if the callee dies, and after a while if it is silent. */
   <T> CompletableFuture<T> call(
-      String from, String to, Function<SimulatedNode, CompletableFuture<T>> work) {
+      String from, String to, Function<SimulatedBuilder, CompletableFuture<T>> work) {
     var answer = new CompletableFuture<T>();
     Machine caller = node(from).machine;
     Machine callee = node(to).machine;
@@ -232,7 +237,7 @@ final class SimulatedBuilds {
     long id = catalog.submit(Command.newBuilder().setBeginBuild(begin)).orThrow().index();
     long work = catalog.state().head().getBuild().getWork();
     Map<Long, Set<String>> recalled = new HashMap<>();
-    for (SimulatedNode node : nodes.values()) {
+    for (SimulatedBuilder node : nodes.values()) {
       if (work == id) {
         node.tasks.clear();
       } else if (downFor(coordinator, node.name).isZero()) {

@@ -21,14 +21,14 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.SpreadReply;
 import org.seqshard.wire.SpreadRequest;
 import org.seqshard.wire.Stage;
-import org.seqshard.wire.Staged;
 import org.seqshard.wire.TaskResult;
 
 /** A node as a build sees it: its files are only names, and its tasks only take time. */
-final class SimulatedNode {
+final class SimulatedBuilder {
   private static final long BYTES_A_SECOND = 50_000_000;
 
   final String name;
@@ -41,7 +41,7 @@ final class SimulatedNode {
   private final SimulatedBuilds cluster;
   private final Map<Long, Stage> stages = new HashMap<>();
 
-  SimulatedNode(String name, SimulatedBuilds cluster) {
+  SimulatedBuilder(String name, SimulatedBuilds cluster) {
     this.name = name;
     this.cluster = cluster;
     this.machine = cluster.simulation.start(name);
@@ -90,13 +90,25 @@ final class SimulatedNode {
     long cpuNanos = MILLI;
     switch (stage.getTaskCase()) {
       case BINS -> {
-        result
-            .addFiles(cluster.newFile(FileKind.TEXT))
-            .addStaged(cluster.newFile(FileKind.STAGED_SUFFIXES));
-        cluster.madeFrom.put(result.getFiles(0), Set.of(result.getStaged(0)));
-        result.setSuffixEntries(1_000_000);
+        result.addFiles(cluster.newFile(FileKind.TEXT));
+        cluster.madeFrom.put(result.getFiles(0), Set.of(result.getFiles(0)));
+        stage
+            .getBins()
+            .getSectionsList()
+            .forEach(section -> stageRun(section, result.getFiles(0), make.getRange(), result));
         cpuNanos = cluster.taskNanos;
       }
+      case DESCRIBE ->
+          stage
+              .getDescribe()
+              .getSectionsList()
+              .forEach(
+                  section ->
+                      stageRun(
+                          section,
+                          make.getRange().getFilesList().getLast(),
+                          make.getRange(),
+                          result));
       case SUFFIXES -> {
         stage
             .getStagedList()
@@ -104,11 +116,12 @@ final class SimulatedNode {
         result.addFiles(cluster.newFile(FileKind.SUFFIXES));
         cluster.madeFrom.put(
             result.getFiles(0),
-            stage.getStagedList().stream().map(Staged::getFile).collect(toSet()));
+            stage.getStagedList().stream()
+                .flatMap(staged -> cluster.madeFrom.get(staged.getFile()).stream())
+                .collect(toSet()));
         cpuNanos = cluster.taskNanos / 2;
       }
-      default ->
-          result.addSamples(Bound.newBuilder().setKey(make.getRange().getLow().getKey() + 1));
+      case TASK_NOT_SET -> throw new IllegalArgumentException();
     }
     long nanos = cpuNanos;
     return all(pulls)
@@ -125,6 +138,18 @@ final class SimulatedNode {
               }
               return result.build();
             });
+  }
+
+  private void stageRun(Section section, FileRef text, Range range, TaskResult.Builder result) {
+    FileRef file = cluster.newFile(FileKind.STAGED_SUFFIXES);
+    cluster.madeFrom.put(file, Set.of(text));
+    result
+        .addStaged(file)
+        .addRunsBuilder()
+        .setSection(section)
+        .setFile(file)
+        .setEntries(1_000_000)
+        .addSamples(Bound.newBuilder().setKey(range.getLow().getKey() + 1));
   }
 
   private CompletableFuture<TaskResult> spread(SpreadRequest request) {
