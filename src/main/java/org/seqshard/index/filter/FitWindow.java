@@ -108,6 +108,10 @@ public final class FitWindow {
     return (strands >> strandCode & 1) != 0;
   }
 
+  public boolean allowsEveryStrand() {
+    return strands == EVERY_STRAND;
+  }
+
   /** The strands that b may be on, with a bit for each code. */
   public int strands() {
     return strands;

@@ -103,6 +103,13 @@ final class Mark {
     return clip(both, first(a), last(a)) == a && clip(both, first(b), last(b)) == b ? both : ABSENT;
   }
 
+  /** A bit for each cell all of whose windows lie inside the mark. */
+  static long deepCells(long mark) {
+    int first = Math.ceilDiv(start(mark), Marks.CELL_BASES) * Marks.CELL_BASES;
+    int end = Math.floorDiv(end(mark) - Bases.WINDOW + 1, Marks.CELL_BASES) * Marks.CELL_BASES;
+    return cells(first, end - 1);
+  }
+
   /** A bit for each cell that has a place from the first to the last. */
   static long cells(int first, int last) {
     return first > last

@@ -17,7 +17,7 @@ import org.seqshard.index.store.BitPacking;
  * index among those that it has. It stands at one run of a tile at a time.
  */
 final class MarkBlock {
-  private static final int ROW_BYTES = 2 * Long.BYTES;
+  private static final int HEADER_BYTES = 2 * Long.BYTES;
 
   final Section section;
   final int firstSample;
@@ -25,6 +25,7 @@ final class MarkBlock {
   final int tiles;
   private final MemorySegment bytes;
   private final long headAt;
+  private final int rowBytes;
   private final int sampleBits;
 
   private int foundTile = -1;
@@ -45,7 +46,8 @@ final class MarkBlock {
     this.section = section;
     this.firstSample = entry.firstSample();
     this.lastSample = entry.lastSample();
-    this.tiles = entry.headBytes() / ROW_BYTES - 1;
+    this.rowBytes = (section.number() == MarksWriter.USUAL ? 3 : 2) * Long.BYTES;
+    this.tiles = (entry.headBytes() - HEADER_BYTES) / rowBytes;
     this.bytes = entry.file().unchecked();
     this.headAt = entry.headAt();
     this.sampleBits = MarksWriter.bitsFor(lastSample - firstSample);
@@ -57,7 +59,16 @@ final class MarkBlock {
   }
 
   long cells(int index) {
-    return bytes.get(LONG, headAt + (index + 1L) * ROW_BYTES);
+    return bytes.get(LONG, rowAt(index));
+  }
+
+  /** Of a block of usual marks. */
+  long deepCells(int index) {
+    return bytes.get(LONG, rowAt(index) + 2 * Long.BYTES);
+  }
+
+  private long rowAt(int index) {
+    return headAt + HEADER_BYTES + (long) index * rowBytes;
   }
 
   int tile(int index) {
@@ -65,7 +76,7 @@ final class MarkBlock {
   }
 
   private long tileAndEnd(int index) {
-    return bytes.get(LONG, headAt + (index + 1L) * ROW_BYTES + Long.BYTES);
+    return bytes.get(LONG, rowAt(index) + Long.BYTES);
   }
 
   /** Negative if the block lacks the tile. */

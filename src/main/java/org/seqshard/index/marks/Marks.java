@@ -18,6 +18,12 @@ public final class Marks {
     YES
   }
 
+  // A tile's words of cells.
+  private static final int TOUCHED = 0;
+  private static final int WITH_EXCEPTIONS = 1;
+  private static final int DEEP = 2;
+  private static final int WORDS = 3;
+
   static final Marks NONE = new Marks(new MarkBlock[0], 0);
 
   /** Those of usual marks come first. */
@@ -25,7 +31,7 @@ public final class Marks {
 
   private final int usualBlocks;
 
-  /** For each tile, the cells of all blocks, and then those of the exceptions' blocks alone. */
+  /** The words of each tile, from all blocks together. */
   private final long[] cells;
 
   Marks(MarkBlock[] blocks, int usualBlocks) {
@@ -35,30 +41,43 @@ public final class Marks {
     for (MarkBlock block : blocks) {
       tiles = Math.max(tiles, block.tiles == 0 ? 0 : block.tile(block.tiles - 1) + 1);
     }
-    this.cells = new long[2 * tiles];
+    this.cells = new long[WORDS * tiles];
     for (int i = 0; i < blocks.length; i++) {
       for (int index = 0; index < blocks[i].tiles; index++) {
-        int at = 2 * blocks[i].tile(index);
+        int at = WORDS * blocks[i].tile(index);
         long its = blocks[i].cells(index);
-        cells[at] |= its;
-        cells[at + 1] |= i < usualBlocks ? 0 : its;
+        cells[at + TOUCHED] |= its;
+        if (i < usualBlocks) {
+          cells[at + DEEP] |= blocks[i].deepCells(index);
+        } else {
+          cells[at + WITH_EXCEPTIONS] |= its;
+        }
       }
     }
   }
 
   /** No offset from this one on is {@link #touched}. */
   public int touchedEnd() {
-    return cells.length / 2 * WORD_BASES;
+    return cells.length / WORDS * WORD_BASES;
   }
 
   /** False if in no sample the window at this offset overlaps or borders on a region. */
   public boolean touched(int offset) {
-    return (touchedCells(offset) >>> (offset / CELL_BASES) & 1) != 0;
+    return is(TOUCHED, offset);
   }
 
   /** {@link #touched} for the 64 cells of the tile that has an offset, the first in the low bit. */
   public long touchedCells(int offset) {
-    return offset < touchedEnd() ? cells[offset / WORD_BASES * 2] : 0;
+    return word(TOUCHED, offset);
+  }
+
+  private long word(int which, int offset) {
+    int at = offset / WORD_BASES * WORDS + which;
+    return at < cells.length ? cells[at] : 0;
+  }
+
+  private boolean is(int which, int offset) {
+    return (word(which, offset) >>> (offset / CELL_BASES) & 1) != 0;
   }
 
   private static boolean hasCell(MarkBlock block, int offset) {
@@ -71,6 +90,12 @@ public final class Marks {
    * @param match aimed in offsets, and with the strand that it has in the dictionary
    */
   public Answer usual(int offset, FitWindow match) {
+    if (!touched(offset)) {
+      return Answer.NO;
+    }
+    if (is(DEEP, offset) && match.allowsEveryStrand()) {
+      return Answer.YES;
+    }
     Answer answer = Answer.NO;
     for (int i = 0; i < usualBlocks; i++) {
       MarkBlock block = blocks[i];
@@ -93,8 +118,7 @@ public final class Marks {
 
   /** False if the {@link #usual} answer at this offset is every sample's. */
   public boolean hasExceptions(int offset) {
-    return offset < touchedEnd()
-        && (cells[offset / WORD_BASES * 2 + 1] >>> (offset / CELL_BASES) & 1) != 0;
+    return is(WITH_EXCEPTIONS, offset);
   }
 
   /**

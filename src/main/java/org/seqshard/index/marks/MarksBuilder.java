@@ -193,17 +193,17 @@ public final class MarksBuilder {
               : tile.value.stream().filter(s -> layer.samples().get(s.sample())).toList());
     }
     extendUsual(key, layer.track(), held, usual);
-    out.startBlock(first, last);
+    out.startBlock(layer.section(), first, last);
     held.forEach(
         (tile, stretches) ->
             out.addTile(tile, marker.findExceptions(stretches, usual.of(tile), entries), entries));
-    out.endBlock(layer.track(), layer.section(), key, 0);
+    out.endBlock(layer.track(), key, 0);
   }
 
   private void extendUsual(
       int key, String track, SortedMap<Integer, List<Stretch>> held, Usual usual) {
     int fixedEnd = usual.fixedEnd;
-    out.startBlock(0, 0);
+    out.startBlock(MarksWriter.USUAL, 0, 0);
     for (var tile : held.tailMap(fixedEnd / Marks.WORD_BASES).entrySet()) {
       int tileStart = tile.getKey() * Marks.WORD_BASES;
       int end = tileStart + tile.getValue().stream().mapToInt(s -> s.last() + 1).max().orElse(0);
@@ -217,6 +217,6 @@ public final class MarksBuilder {
         usual.fixedEnd = end;
       }
     }
-    out.endBlock(track, MarksWriter.USUAL, key, usual.fixedEnd > fixedEnd ? usual.fixedEnd : 0);
+    out.endBlock(track, key, usual.fixedEnd > fixedEnd ? usual.fixedEnd : 0);
   }
 }

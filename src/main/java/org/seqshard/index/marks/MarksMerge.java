@@ -96,7 +96,7 @@ final class MarksMerge {
     if (first > last) {
       return;
     }
-    out.startBlock(first, last);
+    out.startBlock(section, first, last);
     for (int tile = tiles.nextSetBit(0); tile >= 0; tile = tiles.nextSetBit(tile + 1)) {
       long cells = 0;
       for (MarkBlock block : blocks) {
@@ -112,6 +112,6 @@ final class MarksMerge {
       }
       out.addTile(tile, cells, entries);
     }
-    out.endBlock(track, section, key, fixedEnd);
+    out.endBlock(track, key, fixedEnd);
   }
 }

@@ -26,7 +26,8 @@ import org.seqshard.wire.TrackChoice;
  *         for each mark, bit-packed from the high bits: first place, last place and sample, each
  *           less the least; or, if the number is 0, the words of a bitmap of samples
  * head  the body's offset (8); of usual marks, the offset up to which they are fixed (8)
- *       for each tile: cells (8); its number times 2^47, plus where in the body it ends (8)
+ *       for each tile: cells (8); its number times 2^47, plus where in the body it ends (8);
+ *         of usual marks, the cells whose windows all lie inside one (8)
  * </pre>
  *
  * The cells of usual marks are those that they touch. Those of exceptions are where one of them may
@@ -47,6 +48,7 @@ final class MarksWriter implements AutoCloseable {
   private int firstSample;
   private int lastSample;
   private long bodyAt;
+  private int section;
 
   MarksWriter(FileStore store) {
     this.sections = new SectionWriter(store, FileKind.MARKS);
@@ -74,7 +76,8 @@ final class MarksWriter implements AutoCloseable {
     sections.setNotes(new SectionWriter.Name(track, section), holders.toByteArray());
   }
 
-  void startBlock(int first, int last) {
+  void startBlock(int section, int first, int last) {
+    this.section = section;
     firstSample = first;
     lastSample = last;
     bodyAt = out.position();
@@ -102,8 +105,22 @@ final class MarksWriter implements AutoCloseable {
       }
     }
     endRun();
-    entries.elementsCount = 0;
     head.add(cells, (long) tile << END_BITS | (out.position() - bodyAt));
+    if (section == USUAL) {
+      head.add(deepCells(entries));
+    }
+    entries.elementsCount = 0;
+  }
+
+  private static long deepCells(LongArrayList entries) {
+    long deep = 0;
+    long unsure = 0;
+    for (var entry : entries) {
+      long mark = mark(entry.value);
+      deep |= Mark.deepCells(mark);
+      unsure |= Mark.kind(mark) == Mark.UNSURE ? Mark.cells(Mark.first(mark), Mark.last(mark)) : 0;
+    }
+    return deep & ~unsure;
   }
 
   private void writeBitmap(long[] entries, int from, int to, int words) {
@@ -169,7 +186,7 @@ final class MarksWriter implements AutoCloseable {
   }
 
   /** A block that says nothing is left out. */
-  void endBlock(String track, int section, int family, int fixedEnd) {
+  void endBlock(String track, int family, int fixedEnd) {
     head.set(1, fixedEnd);
     if (head.size() > 2 || fixedEnd > 0) {
       var bytes = ByteBuffer.allocate(head.size() * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);

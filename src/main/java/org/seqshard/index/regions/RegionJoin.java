@@ -18,7 +18,7 @@ final class RegionJoin {
   private final boolean stranded;
   private final PairCounter counter;
   private final ListOutput out;
-  private final Cancellation cancellation;
+  private final Pace pace;
   private int[] partners = {};
 
   RegionJoin(Fit fit, ListOutput out, Cancellation cancellation) {
@@ -27,7 +27,7 @@ final class RegionJoin {
     this.stranded = fit.getStrands() != Fit.Strands.ANY;
     this.counter = new PairCounter(fit);
     this.out = out;
-    this.cancellation = cancellation;
+    this.pace = new Pace(cancellation);
   }
 
   void run(UnpackedLists left, UnpackedLists right) {
@@ -89,7 +89,7 @@ final class RegionJoin {
         }
         b++;
       }
-      cancellation.check();
+      pace.pass(leftEnd - a + rightEnd - b);
     }
   }
 

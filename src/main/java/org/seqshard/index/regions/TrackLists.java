@@ -20,7 +20,7 @@ final class TrackLists {
   private final List<BlockCursor> cursors;
   private final TrackChoice choice;
   private final BitSet samples;
-  private final Cancellation cancellation;
+  private final Pace pace;
   private final Predicate<Block> isUseless;
   private final RegionList list = new RegionList();
 
@@ -47,7 +47,7 @@ final class TrackLists {
       BitSet samples,
       Predicate<Block> isUseless,
       Cancellation cancellation) {
-    this.cancellation = cancellation;
+    this.pace = new Pace(cancellation);
     this.cursors =
         index.cursors(
             section ->
@@ -112,8 +112,6 @@ final class TrackLists {
 
   /** The list of the bin in which the row was found; null if its contig has no such regions. */
   @Nullable RegionList of(Row row) {
-    // One row may be compared with a million regions.
-    cancellation.check();
     enter(row.family);
     if (row.sample != sample || row.ordinal != ordinal) {
       sample = row.sample;
@@ -121,6 +119,7 @@ final class TrackLists {
       found = find();
       visit++;
     }
+    pace.pass(found ? 1 + list.size() : 1);
     return found ? list : null;
   }
 

@@ -141,7 +141,7 @@ class RegionFilesTest {
 
   @Test
   void nearestStopsWithinABinOnceItIsCancelled() {
-    StoredFile file = build(List.of(Collections.nCopies(1000, region(0, 1000, "x".repeat(10)))));
+    StoredFile file = build(List.of(Collections.nCopies(20_000, region(0, 1000, "x".repeat(10)))));
     Scan.Builder scan = listing(Field.CHROM_START).setSamples(ByteString.copyFrom(new byte[] {1}));
     scan.getJoinBuilder().addNearestBuilder().setTrack("gene");
     TrackHolders.add(scan.addTracksBuilder().setTrack("gene"), 0, 0);

@@ -1,0 +1,25 @@
+package org.seqshard.index.regions;
+
+import org.seqshard.common.Cancellation;
+
+/** Checks for cancellation by the work done, since a check costs more than a pair of regions. */
+final class Pace {
+  /** Some 100 microseconds. */
+  private static final int STRETCH_REGIONS = 1 << 14;
+
+  private final Cancellation cancellation;
+  private int left = STRETCH_REGIONS;
+
+  Pace(Cancellation cancellation) {
+    this.cancellation = cancellation;
+  }
+
+  /** Notes that up to so many regions are looked at. */
+  void pass(int regions) {
+    left -= regions;
+    if (left < 0) {
+      left = STRETCH_REGIONS;
+      cancellation.check();
+    }
+  }
+}
