@@ -27,6 +27,9 @@ final class Run {
   @Option(names = "--bases", description = "The size of a genome (${DEFAULT-VALUE}).")
   long bases = 200_000;
 
+  @Option(names = "--rough", description = "Use dense variants and repeats, and drawn queries.")
+  boolean rough;
+
   @Option(names = "--dir", required = true, description = "A folder for the history.")
   Path dir = Path.of("");
 
@@ -39,9 +42,9 @@ final class Run {
   Path record(Target target, boolean faultsKnown, Faults faults)
       throws IOException, InterruptedException, ExecutionException {
     Path file = Files.createDirectories(dir).resolve("history.jsonl");
-    var run = new Event.Began(Instant.now().toString(), seed, bases, KEPT_VERSIONS, faultsKnown);
+    var run = new Event.Began(Instant.now().toString(), seed, bases, rough, KEPT_VERSIONS, faultsKnown);
     try (var recorder = new Recorder(file);
-        var workload = new Workload(target, recorder, run)) {
+        var workload = new Workload(target, recorder, run, dir.resolve("sent"))) {
       recorder.add(run);
       workload.start();
       System.err.printf("Seed %d. Faults for %d s from now.%n", seed, seconds);

@@ -22,9 +22,10 @@ public sealed interface Event {
   /**
    * The first line.
    *
+   * @param rough whether the related genomes are a {@link RoughCohort}
    * @param faultsKnown whether every fault is in the history
    */
-  record Began(String time, long seed, long bases, int keptVersions, boolean faultsKnown)
+  record Began(String time, long seed, long bases, boolean rough, int keptVersions, boolean faultsKnown)
       implements Event {}
 
   /**

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.Patience;
@@ -29,6 +30,14 @@ public final class Cluster implements AutoCloseable {
   private final Path app;
   private final Path dir;
   private final boolean isolated;
+  private final Tuning tuning;
+
+  /**
+   * What makes a few small genomes take the paths of a large cohort.
+   *
+   * @param cacheBytes what each node says that it has for index files, which decides the cells
+   */
+  public record Tuning(int deepAt, @Nullable Long cacheBytes) {}
 
   /**
    * Starts nothing yet.
@@ -36,10 +45,11 @@ public final class Cluster implements AutoCloseable {
    * @param app the folder of a build
    * @param isolated whether each node gets a network and a disk of its own, and so TLS
    */
-  public Cluster(Path app, Path dir, int nodes, int port, boolean isolated) throws IOException {
+  public Cluster(Path app, Path dir, int nodes, int port, boolean isolated, Tuning tuning) throws IOException {
     this.app = app;
     this.dir = Files.createDirectories(dir).toAbsolutePath();
     this.isolated = isolated;
+    this.tuning = tuning;
     if (Files.exists(dir.resolve("secret"))) {
       throw new IllegalArgumentException(dir + " holds an earlier run. Name a new folder.");
     }
@@ -75,12 +85,16 @@ public final class Cluster implements AutoCloseable {
             "--peer-port=" + addresses.peerPort(),
             "--secret-file=" + dir.resolve("secret"),
             "--token-file=" + dir.resolve("token")));
+    if (tuning.cacheBytes() != null) {
+      command.add("--cache-bytes=" + tuning.cacheBytes());
+    }
     return command;
   }
 
   /** Returns once all nodes serve. */
   public Target found() throws IOException {
     List<String> founding = new ArrayList<>(FOUNDING);
+    founding.add("--deep-at=" + tuning.deepAt());
     if (machines.size() == 1) {
       founding.add("--copies=1");
     }
@@ -134,7 +148,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Another cluster, of one node, from the same build. */
   Cluster spare() throws IOException {
-    return new Cluster(app, newFolder("spare"), 1, Ports.freeBlock(2), false);
+    return new Cluster(app, newFolder("spare"), 1, Ports.freeBlock(2), false, tuning);
   }
 
   @Override

@@ -1,31 +1,21 @@
 package org.seqshard.faults.verdict;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.seqshard.common.Cancellation;
-import org.seqshard.common.columns.Result;
 import org.seqshard.faults.history.Genomes;
+import org.seqshard.faults.history.ReferenceText;
 import org.seqshard.faults.history.Rows;
 import org.seqshard.faults.history.Sample;
-import org.seqshard.formats.output.OutputFormat;
-import org.seqshard.query.sql.Query;
-import org.seqshard.query.sql.Sql;
-import org.seqshard.tools.reference.Reference;
 
 /** The reference, over every form that any sample ever had, each under its number as a name. */
 final class Oracle implements AutoCloseable {
   private final List<Sample> forms;
-  private final Reference reference;
-  private final Sql sql = new Sql(Sql.Mode.REFERENCE);
+  private final ReferenceText reference;
 
   /** One query's header and each sample's rows. */
   record Parts(Rows header, Map<Sample, Rows> bySample) {
@@ -39,14 +29,14 @@ final class Oracle implements AutoCloseable {
   Oracle(Genomes genomes, List<Sample> forms) {
     this.forms = forms;
     this.reference =
-        new Reference(
+        new ReferenceText(
             IntStream.range(0, forms.size())
                 .mapToObj(i -> genomes.files(forms.get(i), Integer.toString(i)))
                 .toList());
   }
 
   Parts run(String query) {
-    List<String> lines = tsv(query).lines().toList();
+    List<String> lines = reference.tsv(query).lines().toList();
     Map<Sample, Rows> bySample = new HashMap<>();
     for (String line : lines.subList(1, lines.size())) {
       int tab = line.indexOf('\t');
@@ -54,17 +44,6 @@ final class Oracle implements AutoCloseable {
       bySample.merge(sample, Rows.of(Stream.of(sample.name() + line.substring(tab))), Rows::plus);
     }
     return new Parts(Rows.of(lines.stream().limit(1)), bySample);
-  }
-
-  private String tsv(String query) {
-    Result result = sql.run(Query.of(query), reference, new Cancellation());
-    try (var _ = result.rows()) {
-      var out = new ByteArrayOutputStream();
-      OutputFormat.TSV.write(result, out);
-      return out.toString(UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   @Override

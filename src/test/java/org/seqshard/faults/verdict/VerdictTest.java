@@ -51,7 +51,7 @@ class VerdictTest {
 
   private static List<Promise> broken(Event... more) throws IOException {
     List<Event> events = new ArrayList<>();
-    events.add(new Event.Began("", 1, 20_000, 40, true));
+    events.add(new Event.Began("", 1, 20_000, false, 40, true));
     events.add(acknowledged(0, load("a"), 1));
     events.addAll(List.of(more));
     events.add(new Event.Ended(1000));

@@ -3,6 +3,10 @@ package org.seqshard.faults.workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.seqshard.faults.history.Genomes;
+import org.seqshard.faults.history.RoughCohort;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.Motifs;
 
@@ -12,13 +16,17 @@ import org.seqshard.tools.synth.Motifs;
  *
  * @param heavy those whose answers are long enough to be streamed
  */
-record Questions(List<String> light, List<String> heavy) {
+public record Questions(List<String> light, List<String> heavy) {
+  /** The ways to find a motif. */
+  public static final List<String> SEARCHES = List.of("auto", "seek", "local", "scan");
+
+  private static final int DRAWN = 40;
   private static final String CENSUS = "SELECT sample, count(*) AS hits FROM matches WHERE ";
   private static final String LISTING =
       "SELECT sample, chrom, chrom_start, strand, mismatches, sequence FROM matches WHERE ";
 
-  static Questions draw(Cohort cohort, SplittableRandom random) {
-    var motifs = new Motifs(cohort, 1);
+  static Questions draw(Genomes genomes, SplittableRandom random) {
+    var motifs = new Motifs(genomes.related(), 1);
     List<String> light = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       light.add(CENSUS + near(motifs.singleCopy(random), 2) + " GROUP BY sample");
@@ -55,6 +63,13 @@ record Questions(List<String> light, List<String> heavy) {
     light.add(
         "SELECT sample, locus, distance(locus, 'gene', 'same') AS gap FROM matches WHERE "
             + near(motifs.repeat(random), 2));
+    light.add(
+        "SELECT sample, locus, sequence_at(locus, 600, 5) AS text FROM regions WHERE track = 'peak'");
+    RoughCohort rough = genomes.rough();
+    if (rough != null) {
+      var drawn = new DrawnQuestions(IntStream.range(0, 4).mapToObj(rough::sample).toList(), random);
+      Stream.generate(drawn::next).limit(DRAWN).forEach(light::add);
+    }
     return new Questions(light, List.of(LISTING + near("ACT", 0)));
   }
 

@@ -17,7 +17,6 @@ import org.seqshard.tools.client.Client;
 /** Sends queries, each once and to one node, so that no retry hides a failure. */
 record Reader(Session session, SplittableRandom random) {
   private static final int TIMEOUT_SECONDS = 60;
-  private static final List<String> SEARCHES = List.of("auto", "seek", "scan");
 
   /** One query in eight asks for an earlier version. */
   void askAny(int node, List<String> questions, Duration dawdle) {
@@ -40,7 +39,7 @@ record Reader(Session session, SplittableRandom random) {
 
   /** Records nothing. */
   Event.Asked send(int node, String sql, @Nullable Long at, Duration dawdle, boolean healed) {
-    String search = pick(SEARCHES);
+    String search = pick(Questions.SEARCHES);
     Call call =
         Client.queryCall(sql)
             .with("version", at)

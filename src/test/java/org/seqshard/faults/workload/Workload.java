@@ -3,6 +3,7 @@ package org.seqshard.faults.workload;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.google.common.collect.Iterables;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,8 @@ import org.seqshard.faults.history.Recorder;
 import org.seqshard.server.routes.UserRoutes;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.Progress;
+import org.seqshard.tools.client.SentSamples;
 
 /** Runs all the clients at once. */
 public final class Workload implements AutoCloseable {
@@ -49,14 +52,14 @@ public final class Workload implements AutoCloseable {
 
   private volatile boolean stopped;
 
-  public Workload(Target target, Recorder recorder, Event.Began run) {
+  public Workload(Target target, Recorder recorder, Event.Began run, Path notes) {
     this.target = target;
     Client client = target.admin();
     session = new Session(client, recorder, new Genomes(run), new LongAccumulator(Math::max, 0));
     inspector = new Inspector(client, recorder);
     random = new SplittableRandom(run.seed());
-    questions = Questions.draw(session.genomes().related(), random);
-    writer = new Writer(session);
+    questions = Questions.draw(session.genomes(), random);
+    writer = new Writer(session, SentSamples.in(notes, Progress.SILENT));
     if (inspector.status(client.nodes().getFirst()).version() != 0) {
       throw new IllegalStateException("The harness purges, so it needs a new, empty cluster.");
     }

@@ -20,9 +20,13 @@ import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 import org.seqshard.tools.client.Loader;
 import org.seqshard.tools.client.Progress;
+import org.seqshard.tools.client.SentSamples;
 
 /** Changes the data through the code that the command line uses. */
-record Writer(Session session) {
+record Writer(Session session, SentSamples notes) {
+  /** A sender of so many genomes sends them as deltas, if they have 260 kb or more. */
+  private static final int MANY_GENOMES = 50;
+
   /** Runs the edit again, as the docs advise, until it is acknowledged or found to be wrong. */
   boolean settle(Edit edit) {
     Recorder recorder = session.recorder();
@@ -48,8 +52,8 @@ record Writer(Session session) {
     Client client = session.client();
     List<SampleInput> files = edit.samples().stream().map(session.genomes()::files).toList();
     return switch (edit.kind()) {
-      case LOAD, REPEAT -> Loader.load(client, files);
-      case REPLACE -> Loader.load(client, files, true, Progress.SILENT);
+      case LOAD, REPEAT -> load(edit, files, false);
+      case REPLACE -> load(edit, files, true);
       case TRACK ->
           Loader.amend(
               client,
@@ -68,6 +72,14 @@ record Writer(Session session) {
           client.commit(
               new Change(null, false, edit.samples().stream().map(Sample::name).toList()));
     };
+  }
+
+  /** Half the edits pose as a part of a long sheet. A second run resumes from the notes. */
+  private Outcome load(Edit edit, List<SampleInput> files, boolean replace) {
+    int genomes = edit.id().hashCode() % 2 == 0 ? MANY_GENOMES : files.size();
+    try (var loader = new Loader(session.client(), genomes, Progress.SILENT, notes)) {
+      return loader.batch(files).commit(replace);
+    }
   }
 
   /** Returns what is left to do. */

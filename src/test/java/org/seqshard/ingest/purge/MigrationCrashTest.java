@@ -1,0 +1,80 @@
+package org.seqshard.ingest.purge;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.common.Patience;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.sheet.SampleSheet;
+import org.seqshard.ingest.LoadCluster;
+import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.upkeep.BackupFolder;
+import org.seqshard.upkeep.Backups;
+
+/** Nodes die while they rewrite the files of release 0.1.0. The first node leads. */
+class MigrationCrashTest {
+  private static final Path STORED = Path.of("src/test/stored-cluster");
+
+  /** Only to end a hung test. */
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
+  @ParameterizedTest
+  @CsvSource({
+    "BuildBins, 0, 1, false",
+    "MergeSuffixes, 1, 2, false",
+    "ReadChunk, 0, 1, true",
+    "MergeSuffixes, 0, 3, true"
+  })
+  void migrationOutlivesDeaths(
+      String step, int firstVictim, int afterVictims, boolean restart, @TempDir Path folder)
+      throws IOException {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      List<Node> victims = List.copyOf(cluster.nodes.subList(firstVictim, afterVictims));
+      var struck = new AtomicBoolean();
+      var dead = new CompletableFuture<Boolean>();
+      cluster.beforeCall =
+          call -> {
+            if (call.method().equals(step)
+                && cluster.catalog.state().awaitsMigration()
+                && !struck.getAndSet(true)) {
+              victims.forEach(Node::kill);
+              dead.complete(cluster.catalog.state().awaitsMigration());
+            }
+          };
+
+      restore(cluster, cluster.nodes.getLast());
+      assertTrue(dead.orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS).join());
+      if (restart) {
+        victims.forEach(Node::restart);
+      }
+
+      assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
+      assertEquals(4, cluster.catalog.state().version());
+      List<SampleInput> samples = SampleSheet.read(STORED.resolve("inputs/version-4.tsv")).samples();
+      cluster.assertTwoLiveCopies();
+      cluster.assertHoldsExactly(samples);
+      assertFalse(cluster.load(samples).changed());
+    }
+  }
+
+  private static void restore(LoadCluster cluster, Node node) throws IOException {
+    var backups =
+        new Backups(cluster.catalog.at(node.name), node.store, node.copy, node.loads.turns());
+    var backup = new BackupFolder(STORED.resolve("0.1.0-landmarks/backup"));
+    try (InputStream in = backup.stream().openStream()) {
+      assertEquals(4, backups.restore(in));
+    }
+  }
+}
