@@ -42,7 +42,8 @@ final class Run {
   Path record(Target target, boolean faultsKnown, Faults faults)
       throws IOException, InterruptedException, ExecutionException {
     Path file = Files.createDirectories(dir).resolve("history.jsonl");
-    var run = new Event.Began(Instant.now().toString(), seed, bases, rough, KEPT_VERSIONS, faultsKnown);
+    var run =
+        new Event.Began(Instant.now().toString(), seed, bases, rough, KEPT_VERSIONS, faultsKnown);
     try (var recorder = new Recorder(file);
         var workload = new Workload(target, recorder, run, dir.resolve("sent"))) {
       recorder.add(run);

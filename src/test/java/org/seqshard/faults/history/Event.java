@@ -25,7 +25,8 @@ public sealed interface Event {
    * @param rough whether the related genomes are a {@link RoughCohort}
    * @param faultsKnown whether every fault is in the history
    */
-  record Began(String time, long seed, long bases, boolean rough, int keptVersions, boolean faultsKnown)
+  record Began(
+      String time, long seed, long bases, boolean rough, int keptVersions, boolean faultsKnown)
       implements Event {}
 
   /**

@@ -15,7 +15,7 @@ public record Genomes(Cohort related, Cohort strangers, @Nullable RoughCohort ro
     this(
         new Cohort(new CohortSpec(run.seed(), run.bases(), 2, false, false)),
         new Cohort(new CohortSpec(run.seed(), run.bases(), 2, true, true)),
- run.rough() ? new RoughCohort(run.seed(), Math.toIntExact(run.bases())) : null);
+        run.rough() ? new RoughCohort(run.seed(), Math.toIntExact(run.bases())) : null);
   }
 
   public SampleInput files(Sample sample, String name) {

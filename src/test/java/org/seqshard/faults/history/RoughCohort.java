@@ -64,7 +64,8 @@ public final class RoughCohort {
     while (text.length() < bases) {
       String piece =
           switch (random.nextInt(12)) {
-            case 0, 1, 2 -> diverged(elements.get(random.nextInt(2)), 0.06, random).toLowerCase(Locale.ROOT);
+            case 0, 1, 2 ->
+                diverged(elements.get(random.nextInt(2)), 0.06, random).toLowerCase(Locale.ROOT);
             case 3 -> letters(random.nextInt(1, 7), random).repeat(random.nextInt(5, 60));
             case 4 -> diverged(letters(random.nextInt(20, 200), random).repeat(8), 0.01, random);
             case 5 -> {
@@ -143,7 +144,8 @@ public final class RoughCohort {
     beds.forEach(
         (track, bed) ->
             tracks.put(
-                track, new TrackInput(file(name + "." + track + ".bed", bed), RegionOptions.DEFAULT)));
+                track,
+                new TrackInput(file(name + "." + track + ".bed", bed), RegionOptions.DEFAULT)));
     return new SampleInput(name, List.of(), Map.of(), file(name + ".fa", fasta), tracks);
   }
 

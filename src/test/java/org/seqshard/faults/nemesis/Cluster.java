@@ -45,7 +45,8 @@ public final class Cluster implements AutoCloseable {
    * @param app the folder of a build
    * @param isolated whether each node gets a network and a disk of its own, and so TLS
    */
-  public Cluster(Path app, Path dir, int nodes, int port, boolean isolated, Tuning tuning) throws IOException {
+  public Cluster(Path app, Path dir, int nodes, int port, boolean isolated, Tuning tuning)
+      throws IOException {
     this.app = app;
     this.dir = Files.createDirectories(dir).toAbsolutePath();
     this.isolated = isolated;

@@ -1,6 +1,5 @@
 package org.seqshard.faults.verdict;
 
-
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

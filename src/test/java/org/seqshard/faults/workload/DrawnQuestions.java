@@ -29,7 +29,8 @@ public final class DrawnQuestions {
 
   public DrawnQuestions(List<SampleInput> samples, SplittableRandom random) {
     this.random = random;
-    tracks = samples.stream().flatMap(s -> s.tracks().keySet().stream()).distinct().sorted().toList();
+    tracks =
+        samples.stream().flatMap(s -> s.tracks().keySet().stream()).distinct().sorted().toList();
     for (SampleInput sample : samples) {
       try (InputStream fasta = sample.fasta().open()) {
         var lines = new Lines(fasta);
@@ -99,7 +100,8 @@ public final class DrawnQuestions {
             .collect(Collectors.joining(", "));
     String more =
         switch (kind == 2 ? 0 : random.nextInt(20)) {
-          case 0 -> " AND %spam = '%s'".formatted(table, pick(List.of("NGG", "NRG", "NNGRRT", "N")));
+          case 0 ->
+              " AND %spam = '%s'".formatted(table, pick(List.of("NGG", "NRG", "NNGRRT", "N")));
           case 1 -> " AND %spam5 = '%s'".formatted(table, pick(List.of("TTTV", "YN")));
           case 2 -> " AND %sstrand = '%s'".formatted(table, coin() ? "+" : "-");
           default -> "";
@@ -145,7 +147,8 @@ public final class DrawnQuestions {
     String strands = pick(List.of("", "", "", "", ", 'same'", ", 'opposite'"));
     return switch (random.nextInt(4)) {
       case 0 -> "overlapping(%s, %s%s)".formatted(a, b, strands);
-      case 1 -> "near(%s, %s, %d%s)".formatted(a, b, random.nextInt(1 << random.nextInt(13)), strands);
+      case 1 ->
+          "near(%s, %s, %d%s)".formatted(a, b, random.nextInt(1 << random.nextInt(13)), strands);
       default -> "inside(%s, %s%s)".formatted(a, b, strands);
     };
   }

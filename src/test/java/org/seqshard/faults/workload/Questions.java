@@ -67,7 +67,8 @@ public record Questions(List<String> light, List<String> heavy) {
         "SELECT sample, locus, sequence_at(locus, 600, 5) AS text FROM regions WHERE track = 'peak'");
     RoughCohort rough = genomes.rough();
     if (rough != null) {
-      var drawn = new DrawnQuestions(IntStream.range(0, 4).mapToObj(rough::sample).toList(), random);
+      var drawn =
+          new DrawnQuestions(IntStream.range(0, 4).mapToObj(rough::sample).toList(), random);
       Stream.generate(drawn::next).limit(DRAWN).forEach(light::add);
     }
     return new Questions(light, List.of(LISTING + near("ACT", 0)));

@@ -62,7 +62,8 @@ class MigrationCrashTest {
 
       assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
       assertEquals(4, cluster.catalog.state().version());
-      List<SampleInput> samples = SampleSheet.read(STORED.resolve("inputs/version-4.tsv")).samples();
+      List<SampleInput> samples =
+          SampleSheet.read(STORED.resolve("inputs/version-4.tsv")).samples();
       cluster.assertTwoLiveCopies();
       cluster.assertHoldsExactly(samples);
       assertFalse(cluster.load(samples).changed());
