@@ -34,6 +34,8 @@ import org.seqshard.wire.MatchSource;
  * java -cp 'target/classes:target/lib/*' experiments/suffix-strides/SeekBench.java \
  *     EMPTY_FOLDER DICTIONARY_MB STRIDE RANGES RUNS [MISMATCHES]
  * </pre>
+ *
+ * <p>{@code -Donly=lone} and the like run one of the timings, and {@code -Drounds} sets their length.
  */
 public class SeekBench {
   static final int FAMILY_BASES = 32_000;
@@ -62,7 +64,7 @@ public class SeekBench {
     List<String> single = new ArrayList<>();
     List<String> repeats = new ArrayList<>();
     long touched = 0;
-    while (single.size() < 2 * Candidate.MAX_MOTIFS) {
+    while (single.size() < 30_000) {
       int at = random.nextInt(genome.length() - MOTIF_BASES);
       String motif = genome.substring(at, at + MOTIF_BASES);
       var found = LongStream.builder();
@@ -76,9 +78,9 @@ public class SeekBench {
       }
     }
     System.out.printf("ranges a motif %.1f%n", (double) touched / single.size());
-    time("single-copy, in batches", single, Candidate.MAX_MOTIFS);
-    time("single-copy, one by one", single, 1);
-    time("random", random.ints(single.size()).mapToObj(_ -> randomMotif()).toList(), 2048);
+    time("batch", single, 10_000);
+    time("lone", single, 1);
+    time("random", random.ints(single.size()).mapToObj(_ -> randomMotif()).toList(), 1);
     time("repeat", repeats.subList(0, Math.min(200, repeats.size())), 1);
     for (String name : store.names()) {
       store.delete(name);
@@ -173,7 +175,10 @@ public class SeekBench {
   }
 
   void time(String what, List<String> motifs, int batch) {
-    double[] micros = new double[7];
+    if (!System.getProperty("only", what).contains(what)) {
+      return;
+    }
+    double[] micros = new double[Integer.getInteger("rounds", 7)];
     long[] candidates = {0};
     for (int round = 0; round < micros.length; round++) {
       candidates[0] = 0;
@@ -186,7 +191,7 @@ public class SeekBench {
     Arrays.sort(micros);
     System.out.printf(
         "%s: %.1f us a motif (%.1f to %.1f), %.3f candidates%n",
-        what, micros[3], micros[0], micros[6], (double) candidates[0] / motifs.size());
+        what, micros[micros.length / 2], micros[0], micros[micros.length - 1], (double) candidates[0] / motifs.size());
   }
 
   String randomMotif() {
