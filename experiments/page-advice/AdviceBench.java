@@ -18,11 +18,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
 /**
- * What MADV_RANDOM does to skewed reads of files that outgrow the page cache, on Linux. It takes all
- * but 2 GiB of the machine's free memory, so run it on one that does nothing else.
+ * What MADV_RANDOM does to skewed reads of files that outgrow the page cache, on Linux. It takes
+ * all but 2 GiB of the machine's free memory, so run it on one that does nothing else.
  *
- * <p>Of the reads, 90% go evenly to a file of 1 GiB, as to the promoters' sections. Another 9% go to
- * one page in sixteen of a file of 6 GiB, and 1% anywhere in it, as to bin ranges.
+ * <p>Of the reads, 90% go evenly to a file of 1 GiB, as to the promoters' sections. Another 9% go
+ * to one page in sixteen of a file of 6 GiB, and 1% anywhere in it, as to bin ranges.
  *
  * <pre>
  * java --enable-native-access=ALL-UNNAMED -Xmx128m -XX:MaxDirectMemorySize=1t \

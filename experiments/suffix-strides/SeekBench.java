@@ -35,7 +35,8 @@ import org.seqshard.wire.MatchSource;
  *     EMPTY_FOLDER DICTIONARY_MB STRIDE RANGES RUNS [MISMATCHES]
  * </pre>
  *
- * <p>{@code -Donly=lone} and the like run one of the timings, and {@code -Drounds} sets their length.
+ * <p>{@code -Donly=lone} and the like run one of the timings, and {@code -Drounds} sets their
+ * length.
  */
 public class SeekBench {
   static final int FAMILY_BASES = 32_000;
@@ -191,7 +192,11 @@ public class SeekBench {
     Arrays.sort(micros);
     System.out.printf(
         "%s: %.1f us a motif (%.1f to %.1f), %.3f candidates%n",
-        what, micros[micros.length / 2], micros[0], micros[micros.length - 1], (double) candidates[0] / motifs.size());
+        what,
+        micros[micros.length / 2],
+        micros[0],
+        micros[micros.length - 1],
+        (double) candidates[0] / motifs.size());
   }
 
   String randomMotif() {

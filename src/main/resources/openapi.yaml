@@ -492,6 +492,7 @@ components:
             properties:
               id: { type: integer }
               kind: { enum: [bin, suffix] }
+              section: { type: string, description: Of a suffix range; empty for a bin range }
               low: { type: string, description: A key in hexadecimal }
               high: { type: string }
               files: { type: integer }

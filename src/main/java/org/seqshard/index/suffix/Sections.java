@@ -1,5 +1,6 @@
 package org.seqshard.index.suffix;
 
+import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -47,6 +48,12 @@ public final class Sections {
 
   private static Section of(String track, Text text) {
     return Section.newBuilder().setTrack(track).setText(text).build();
+  }
+
+  /** For people: "all", "plain" or "variant", and the track if there is one. */
+  public static String name(Section section) {
+    String text = Ascii.toLowerCase(section.getText().name());
+    return section.getTrack().equals(NO_TRACK) ? text : text + " in " + section.getTrack();
   }
 
   /** The mismatches that a seek allows beyond the query's. */

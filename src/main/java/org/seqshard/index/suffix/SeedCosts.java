@@ -13,7 +13,8 @@ record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target
   /** Two cache misses that overlap with others, and their checks. */
   private static final double READ_NANOS = 80;
 
-  private static final double ENTRY_NANOS = 1;
+  /** Its share of a line, and of the two further misses of the one in a hundred that passes. */
+  private static final double ENTRY_NANOS = 6;
 
   /** Sending, sorting and checking it. */
   private static final double CANDIDATE_NANOS = 300;

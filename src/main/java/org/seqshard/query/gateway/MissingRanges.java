@@ -10,6 +10,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Strand;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Bases;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
@@ -86,7 +87,9 @@ final class MissingRanges {
         "name",
         bins
             ? "bin range %d (keys %d to %d)".formatted(range.getId(), low, last)
-            : "suffix range %d (%s to %s)".formatted(range.getId(), prefix(low), prefix(last)));
+            : "suffix range %d (%s to %s; %s)"
+                .formatted(
+                    range.getId(), prefix(low), prefix(last), Sections.name(range.getSection())));
     named.put("first", bins ? low : prefix(low));
     named.put("last", bins ? last : prefix(last));
     named.put("replicas", range.getReplicasList());

@@ -55,6 +55,9 @@ final class SearchPlan {
 
   private static final int MAX_NARROW_CANDIDATES = 1 << 17;
 
+  /** What a machine of 4 GiB keeps of such a track. */
+  private static final long MAX_RESIDENT_BYTES = 1500 << 20;
+
   /** Beyond that, each motif of a batch may have as many as a single copy with its variants. */
   private static final int CANDIDATES_A_MOTIF = 64;
 
@@ -116,6 +119,10 @@ final class SearchPlan {
 
   private double scopeShare() {
     return (1 + scope.bases()) / (1 + sections.whole().bases());
+  }
+
+  private boolean isNarrow() {
+    return scopeShare() < NARROW_SHARE;
   }
 
   private boolean hasFewMotifs() {
@@ -195,7 +202,7 @@ final class SearchPlan {
     }
     double most = Math.min(MAX_CANDIDATES, scanNanos / CANDIDATE_NANOS);
     if (sections.localRuns() > 0) {
-      int ofRepeat = scopeShare() < NARROW_SHARE ? MAX_NARROW_CANDIDATES : MAX_REPEAT_CANDIDATES;
+      int ofRepeat = isNarrow() ? MAX_NARROW_CANDIDATES : MAX_REPEAT_CANDIDATES;
       most = Math.min(most, ofRepeat + (double) CANDIDATES_A_MOTIF * source.getMotifsCount());
     }
     return (int) most;
@@ -222,7 +229,11 @@ final class SearchPlan {
     // Replies wait here before they are counted, so each range gets a share of the limit.
     long share =
         Math.ceilDiv((long) UNEVENNESS * maxCandidates(), Math.max(UNEVENNESS, needs.size()));
-    var work = SeekWork.newBuilder().setSource(source).setMaxRangeCandidates((int) share);
+    var work =
+        SeekWork.newBuilder()
+            .setSource(source)
+            .setMaxRangeCandidates((int) share)
+            .setResident(isNarrow() && scope.bytes() <= MAX_RESIDENT_BYTES);
     return RangeWork.of(ShardRequest.newBuilder().setSeek(work), needs, seekNanos);
   }
 

@@ -15,6 +15,7 @@ import org.seqshard.wire.ShardReply;
 final class Seeker {
   private final Probe[] probes;
   private final long maxCandidates;
+  private final boolean resident;
   private final Cancellation cancellation;
   private final LongArrayList found = new LongArrayList();
   private final LongConsumer takeForReply = WorkMemory.taker();
@@ -23,6 +24,7 @@ final class Seeker {
   Seeker(SeekWork work, int ranges, Cancellation cancellation) {
     this.probes = Pattern.of(work.getSource()).stream().map(Pattern::probe).toArray(Probe[]::new);
     this.maxCandidates = (long) work.getMaxRangeCandidates() * ranges;
+    this.resident = work.getResident();
     this.cancellation = cancellation;
   }
 
@@ -34,7 +36,7 @@ final class Seeker {
         long[] lookups = LongBytes.unpack(target.read().getItems());
         target
             .range()
-            .suffixes()
+            .suffixes(resident, lookups.length)
             .seek(lookups, pattern -> probes[pattern], cancellation, candidates);
       }
       keep(candidates.distinct());

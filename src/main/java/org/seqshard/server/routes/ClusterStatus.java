@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.wire.ActivityReport;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.RangeKind;
@@ -46,6 +47,7 @@ public record ClusterStatus(
   public record Range(
       int id,
       String kind,
+      String section,
       String low,
       String high,
       int files,
@@ -97,6 +99,7 @@ public record ClusterStatus(
     return new Range(
         range.getId(),
         range.getKind() == RangeKind.BIN_RANGE ? "bin" : "suffix",
+        range.getKind() == RangeKind.BIN_RANGE ? "" : Sections.name(range.getSection()),
         Long.toHexString(range.getLow().getKey()),
         Long.toHexString(range.getHigh().getKey()),
         range.getFilesCount(),

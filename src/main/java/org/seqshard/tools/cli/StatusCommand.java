@@ -81,7 +81,7 @@ final class StatusCommand implements Callable<Integer> {
                 r ->
                     List.of(
                         r.id(),
-                        r.kind(),
+                        r.section().isEmpty() ? r.kind() : r.kind() + " (" + r.section() + ")",
                         r.files(),
                         size(r.bytes()),
                         r.available(),
