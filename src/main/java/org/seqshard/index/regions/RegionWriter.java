@@ -112,10 +112,12 @@ public final class RegionWriter {
     lastSample = key.sample();
   }
 
+  /** A block's samples ascend. A section's need not, once a block was copied among others. */
   private OpenBlock blockFor(ListHead.Key key) {
     if (open == null
         || open.key().family() != key.family()
         || !open.key().track().equals(key.track())
+        || key.sample() < lastSample
         || sizes.size() == BLOCK_LISTS
         || regions[0].size() > BLOCK_REGIONS) {
       endBlock();

@@ -76,11 +76,7 @@ class RegionFilesTest {
   void mergeLeavesNoTraceOfWhatIsNotRetained() {
     StoredFile file = build(List.of(List.of(region(1, 5, "kept")), List.of(region(1, 5, "gone"))));
 
-    StoredFile merged =
-        store.open(
-            RegionFiles.merge(
-                    List.of(file), 0, Candidate.KEYS, (_, sample, _) -> sample == 0, store)
-                .orElseThrow());
+    StoredFile merged = merge(List.of(file), 1);
 
     assertEquals(List.of("kept"), column(scan(merged, 2, listing(Field.NAME)), 0));
     byte[] bytes = merged.readAll().toArray(ValueLayout.JAVA_BYTE);
@@ -101,11 +97,7 @@ class RegionFilesTest {
             .toList();
     StoredFile file = build(samples);
 
-    StoredFile merged =
-        store.open(
-            RegionFiles.merge(
-                    List.of(file), 0, Candidate.KEYS, (_, sample, _) -> sample != 1, store)
-                .orElseThrow());
+    StoredFile merged = merge(List.of(file), 1);
 
     assertEquals(
         Stream.of(samples.getFirst(), samples.getLast())
@@ -113,6 +105,29 @@ class RegionFilesTest {
             .map(Region::name)
             .toList(),
         column(scan(merged, 3, listing(Field.NAME)), 0));
+  }
+
+  @Test
+  void blockThatWasCopiedAmongOthersCanBeCodedAnew() {
+    List<Region> one = List.of(region(1, 5, "a"));
+    List<Region> many = Collections.nCopies(5000, region(1, 5, "b"));
+    StoredFile outer = build(List.of(many, List.of(), many, List.of(), one));
+    StoredFile inner = build(List.of(List.of(), one, List.of(), one));
+
+    StoredFile merged = merge(List.of(merge(List.of(outer, inner), -1)), 0);
+
+    for (int id = 1; id < 5; id++) {
+      Scan.Builder only =
+          listing(Field.SAMPLE).setSamples(ByteString.copyFrom(new byte[] {(byte) (1 << id)}));
+      assertEquals(
+          Collections.nCopies(id == 2 ? many.size() : 1, (long) id),
+          column(scan(merged, 5, only), 0));
+    }
+  }
+
+  private StoredFile merge(List<StoredFile> files, int dropped) {
+    Retained kept = (_, sample, _) -> sample != dropped;
+    return store.open(RegionFiles.merge(files, 0, Candidate.KEYS, kept, store).orElseThrow());
   }
 
   @Test
@@ -253,7 +268,9 @@ class RegionFilesTest {
   private static List<RowBatch> scan(StoredFile file, int samples, Scan.Builder scan) {
     var ids = new BitSet();
     ids.set(0, samples);
-    scan.setSamples(Dataset.toBytes(ids));
+    if (scan.getSamples().isEmpty()) {
+      scan.setSamples(Dataset.toBytes(ids));
+    }
     var choice = scan.addTracksBuilder().setTrack("gene");
     ids.stream().forEach(id -> TrackHolders.add(choice, id, 0));
     List<RowBatch> batches = new ArrayList<>();
