@@ -15,7 +15,7 @@ final class WatchedHttp1 implements ServerConnectionSelector {
   private static final int LONGEST_URL_BYTES = 128 << 10;
 
   /** With hundreds, an overload leaves the network thread and the compiler no time at all. */
-  private static final int OWN_THREADS_A_CORE = 16;
+  private static final int OWN_THREADS_A_CORE = 48;
 
   private final Semaphore spareThreads =
       new Semaphore(OWN_THREADS_A_CORE * Runtime.getRuntime().availableProcessors());
