@@ -12,10 +12,10 @@ public final class CacheRoom {
   private static final long OTHER_BYTES = 640L << 20;
 
   /**
-   * A node may hold twice its cache. The rest of the disk is for merges, uploads and files that
-   * await clean-up.
+   * A node may hold three times its cache. The rest of the disk is for merges, uploads and files
+   * that await clean-up.
    */
-  private static final int DISK_SHARE = 6;
+  private static final int DISK_SHARE = 9;
 
   private CacheRoom() {}
 

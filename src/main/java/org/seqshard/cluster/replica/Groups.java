@@ -36,9 +36,9 @@ public final class Groups {
 
   /**
    * Cells of one or two nodes save most calls, so their nodes may hold and receive this many times
-   * as much. Censuses read under half of the bytes.
+   * as much. Censuses read about a quarter of the bytes.
    */
-  private static final double NARROW_CELL_ALLOWANCE = 2;
+  private static final double NARROW_CELL_ALLOWANCE = 3;
 
   private static final double BATCH_SAMPLES = 200;
 

@@ -57,11 +57,11 @@ class AssignerTest {
   @ParameterizedTest
   @ValueSource(ints = {25, 100, 400})
   void fewNodesHoldAWholeCopyWhereTheirMemoryAllows(int nodes) {
-    SimulatedCluster cluster = grown(nodes, 2_600 * MB, 900 * MB);
+    SimulatedCluster cluster = grown(nodes, 4_300 * MB, 950 * MB);
 
     assertEquals(1, cluster.cover(BIN_RANGE));
     assertEquals(1, cluster.groupsPerNode(BIN_RANGE).getMax());
-    assertTrue(cluster.mostBytesOnANode() <= 2 * CACHE_BYTES);
+    assertTrue(cluster.mostBytesOnANode() <= 3 * CACHE_BYTES);
     assertThreeZones(cluster);
   }
 
