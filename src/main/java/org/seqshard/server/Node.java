@@ -32,6 +32,7 @@ import org.seqshard.query.gateway.Gateway;
 import org.seqshard.query.shard.ShardService;
 import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
+import org.seqshard.server.admission.Carriers;
 import org.seqshard.server.http.HttpService;
 import org.seqshard.server.http.Route;
 import org.seqshard.server.routes.Activities;
@@ -111,6 +112,7 @@ public final class Node implements Closeable {
         new Admission(
             Runtime.getRuntime().availableProcessors(),
             () -> catalog.current().nodes().size(),
+            Carriers::areCrowded,
             System::nanoTime);
     var activities =
         new Activities(

@@ -32,7 +32,7 @@ record SimulatedNode(
         machine,
         catalog,
         new SimulatedGateway(machine, catalog::isUp),
-        new Admission(1, () -> state.nodes().size(), machine::nanos));
+        new Admission(1, () -> state.nodes().size(), () -> false, machine::nanos));
   }
 
   /** As if it had answered for a long time. */

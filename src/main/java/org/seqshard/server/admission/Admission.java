@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -38,7 +39,7 @@ public final class Admission {
   private static final int COSTLY_IN_CLUSTER = 48;
 
   /** A node gets several times faster over its first queries. The index's few loops come first. */
-  public static final int COLD_QUERIES = 10_000;
+  public static final int COLD_QUERIES = 3_000;
 
   private final List<Lane> lanes;
   private final HeavyShare heavyShare;
@@ -54,9 +55,11 @@ public final class Admission {
     HEAVY
   }
 
-  /** For a node of so many cores, in a cluster of so many nodes. */
-  public Admission(int cores, IntSupplier nodes, LongSupplier nanoClock) {
-    this(cores, nodes, nanoClock, asked -> lanes(cores, nodes, asked, nanoClock));
+  /**
+   * For a node of so many cores, in a cluster of so many nodes. See {@link Carriers#areCrowded}.
+   */
+  public Admission(int cores, IntSupplier nodes, BooleanSupplier crowded, LongSupplier nanoClock) {
+    this(cores, nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
   }
 
   Admission(
@@ -71,7 +74,11 @@ public final class Admission {
   }
 
   private static List<Lane> lanes(
-      int cores, IntSupplier nodes, LongSupplier asked, LongSupplier clock) {
+      int cores,
+      IntSupplier nodes,
+      BooleanSupplier crowded,
+      LongSupplier asked,
+      LongSupplier clock) {
     // A costly query keeps much of the cluster busy, so a few of them do so for all gateways.
     IntSupplier costlyTaken = () -> Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt());
     return List.of(
@@ -80,6 +87,7 @@ public final class Admission {
             new Lane.Control(
                 4 * cores,
                 ofMillis(40),
+                crowded,
                 ofMillis(30),
                 () -> 16,
                 () -> asked.getAsLong() > COLD_QUERIES),
@@ -89,9 +97,10 @@ public final class Admission {
             new Lane.Control(
                 1,
                 ofMillis(200),
+                () -> false,
                 ofMillis(200),
                 costlyTaken,
-                () -> asked.getAsLong() > COLD_QUERIES / 5),
+                () -> asked.getAsLong() > COLD_QUERIES / 3),
             clock),
         new Lane(HEAVY, Lane.Control.NONE, clock));
   }

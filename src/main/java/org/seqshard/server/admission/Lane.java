@@ -63,6 +63,7 @@ public final class Lane {
    *
    * @param leastPlaces the narrowest {@link Window}
    * @param queueing the window's target for a query's time in the shards' queues
+   * @param crowded whether requests are waiting for this node before they reach the lane
    * @param standingWait the longest expected wait in a queue that stands
    * @param alwaysTaken so many of one user's requests may run or wait however long they take
    * @param warm no queue stands while this is false, since it will clear as the code is compiled
@@ -70,11 +71,13 @@ public final class Lane {
   record Control(
       int leastPlaces,
       Duration queueing,
+      BooleanSupplier crowded,
       Duration standingWait,
       IntSupplier alwaysTaken,
       BooleanSupplier warm) {
     static final Control NONE =
-        new Control(Integer.MAX_VALUE, Duration.ZERO, Duration.ZERO, () -> 0, () -> false);
+        new Control(
+            Integer.MAX_VALUE, Duration.ZERO, () -> false, Duration.ZERO, () -> 0, () -> false);
   }
 
   /** One request. It must be {@link #leave left}, whether or not it gets a place. */
@@ -116,6 +119,7 @@ public final class Lane {
             Math.min(control.leastPlaces, size.places),
             size.places,
             control.queueing.toNanos(),
+            control.crowded,
             now);
     this.refusedNanos = now - STANDING_NANOS;
   }

@@ -18,6 +18,7 @@ import org.seqshard.common.SeqshardException;
 
 class LaneTest {
   private long now;
+  private boolean crowded;
 
   private Lane lane(int places, int perUser, int queue) {
     return lane(places, perUser, queue, Lane.Control.NONE);
@@ -34,7 +35,8 @@ class LaneTest {
         32,
         32,
         1_000,
-        new Lane.Control(2, Duration.ofMillis(40), Duration.ofMillis(30), () -> 4, () -> true));
+        new Lane.Control(
+            2, Duration.ofMillis(40), () -> crowded, Duration.ofMillis(30), () -> 4, () -> true));
   }
 
   private static List<Lane.Place> ask(Lane lane, String user, int times) {
@@ -106,6 +108,17 @@ class LaneTest {
   }
 
   @Test
+  void crowdedNodeNarrowsTheLaneThoughNoShardHasAQueue() {
+    var lane = controlled();
+    var running = ask(lane, "ann", 10);
+    now += 200 * MILLI;
+    crowded = true;
+    running.getFirst().leave(0);
+
+    assertEquals(7, lane.places());
+  }
+
+  @Test
   void burstWaitsButAQueueThatStandsRefusesTheUserWhoFillsIt() {
     var lane = controlled();
     var greedy = ask(lane, "greedy", 200);
@@ -138,7 +151,7 @@ class LaneTest {
 
   @Test
   void queryTurnsHeavyByItsEstimatesOrByLoopingHere() {
-    var admission = new Admission(1, () -> 3, () -> now);
+    var admission = new Admission(1, () -> 3, () -> false, () -> now);
     try (var costly = admission.admit("ann", new Cancellation());
         var looping = admission.admit("ann", new Cancellation())) {
       costly.charge(200e6);
