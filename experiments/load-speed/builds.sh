@@ -78,7 +78,8 @@ load() {
     "most files in a range: $(client status --json | grep -oE '"files": ?[0-9]+' | grep -oE '[0-9]+' | sort -n | tail -1)"
 }
 
-start 0 --create
+# A full-size cohort is deep from its first batch on.
+start 0 --create --deep-at 2
 ready 0
 for ((node = 1; node < nodes; node++)); do
   install -D -m 600 "$work/0/secret" "$work/$node/secret"

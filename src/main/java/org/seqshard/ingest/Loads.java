@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
-import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
@@ -66,8 +65,8 @@ public final class Loads implements AutoCloseable {
 
   private static final int CHORE_MILLIS = 250;
 
-  private final Workers workers = new Workers("build", Foreground.BULK_THREADS);
-  private final Workers readers = new Workers("export", Foreground.BULK_THREADS);
+  private final Workers workers = Workers.forBuilds("build");
+  private final Workers readers = Workers.forBuilds("export");
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(4, Thread.ofVirtual().factory());
   private final Exports exports;

@@ -9,6 +9,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -65,6 +66,7 @@ import org.seqshard.index.delta.TemplateIndex;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.suffix.SuffixRuns;
+import org.seqshard.ingest.table.PackedStages;
 import org.seqshard.query.gateway.Gateway;
 import org.seqshard.query.gateway.Search;
 import org.seqshard.query.shard.ShardService;
@@ -251,7 +253,8 @@ public final class LoadCluster implements AutoCloseable {
     if (order.getMake().getRange().getKind() == RangeKind.SUFFIX_RANGE) {
       return "MergeSuffixes";
     }
-    return order.getMake().getStage().hasDescribe() ? "Describe" : "BuildBins";
+    ByteString stage = order.getMake().getStage();
+    return !stage.isEmpty() && PackedStages.unpack(stage).hasDescribe() ? "Describe" : "BuildBins";
   }
 
   public List<Node> live() {

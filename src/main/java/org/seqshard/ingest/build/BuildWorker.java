@@ -5,6 +5,7 @@ import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.ingest.table.PackedStages;
 import org.seqshard.ingest.transfer.BuildSpaces;
 import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.wire.FetchRequest;
@@ -50,8 +51,8 @@ public record BuildWorker(
 
   private TaskResult makeOnce(Order order, Site site) {
     Order.Make make = order.getMake();
-    if (make.hasStage()) {
-      site.stages().putIfAbsent(make.getStageKey(), make.getStage());
+    if (!make.getStage().isEmpty()) {
+      site.stages().computeIfAbsent(make.getStageKey(), _ -> PackedStages.unpack(make.getStage()));
     }
     fetchInputs(order);
     // On a thread of its own, so that it outlasts a call that is given up.

@@ -1,5 +1,7 @@
 package org.seqshard.ingest.commit;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -10,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.common.Json;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
@@ -30,6 +33,9 @@ public final class Batches {
 
   private static final int MOST_UPLOADS = 100_000;
   private static final int MOST_BYTES = 16 << 20;
+
+  /** Twice what merges leave in a range of seven kinds while they keep up. */
+  private static final int CROWDED_FILES = 40;
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -82,18 +88,32 @@ public final class Batches {
     }
   }
 
+  /** Where merges fall behind, they get up to as much time between builds as the last one took. */
   private void buildAll() {
+    Duration last = Duration.ZERO;
     while (goesOn()) {
+      var _ = Patience.await(last, this::mergesKeepUp);
       List<Waiting> members = List.of();
       try {
         BuildTurns.Turn turn = turns.take();
         members = takeThoseThatGoTogether();
+        var watch = Stopwatch.createStarted();
         new Batch(catalog, builds, turn, members).run();
+        last = watch.elapsed();
       } catch (RuntimeException | Error e) {
         (members.isEmpty() ? takeThoseThatGoTogether() : members)
             .forEach(member -> member.outcome().completeExceptionally(e));
       }
     }
+  }
+
+  /** Waiting is no use for a range with a replica down, which may not be merged. */
+  private boolean mergesKeepUp() {
+    return catalog.current().ranges().stream()
+        .noneMatch(
+            range ->
+                range.getFilesCount() > CROWDED_FILES
+                    && range.getReplicasList().stream().allMatch(catalog::isUp));
   }
 
   private synchronized boolean goesOn() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
@@ -74,12 +75,17 @@ final class Copying {
     if (output.copying.stream().anyMatch(node -> isSound(node, crew))) {
       return State.UNDER_WAY;
     }
+    // A builder keeps to one partner where it can, so that readers ask once for all that it staged.
+    Comparator<String> byLot =
+        Placement.byLot(output.keepers.iterator().next().getNode().hashCode());
     Optional<Holder> partner =
         crew.replicas(row.range).stream()
             .filter(
                 node ->
                     !output.keepers.contains(node) && output.mayCopyTo(node) && isSound(node, crew))
-            .min(Comparator.comparingInt(keeps::open))
+            .min(
+                Comparator.<Holder, Boolean>comparing(node -> keeps.open(node) >= ORDERS_A_NODE)
+                    .thenComparing(Holder::getNode, byLot))
             .or(() -> standIn(row, crew, output.keepers));
     partner
         .filter(node -> keeps.open(node) < ORDERS_A_NODE)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Holder;
@@ -39,12 +41,16 @@ final class Making {
   /** Soon, since a second try only ever goes to a node that would otherwise be idle. */
   private static final double LATE_TIMES_MEAN = 1.5;
 
-  private static final Duration SLACK = Duration.ofSeconds(1);
+  /**
+   * A task that pulls from a node as it pauses waits until that is found silent, as would a second.
+   */
+  private static final Duration SLACK = Duration.ofNanos(Timing.SILENT + Timing.LONGEST_QUIET);
 
   private final World world;
   private final Lanes lanes;
   private final Copying copying;
-  private final Stage stage;
+  private final ByteString stage;
+  private final boolean shuffles;
   private final long stageKey;
   private final Map<Long, Set<String>> recalled;
   private final Map<Row, Task> tasks = new LinkedHashMap<>();
@@ -88,8 +94,9 @@ final class Making {
     this.world = world;
     this.lanes = lanes;
     this.copying = copying;
-    this.stage = stage;
-    this.stageKey = Hashing.farmHashFingerprint64().hashBytes(stage.toByteArray()).asLong();
+    this.stage = PackedStages.pack(stage);
+    this.shuffles = stage.getStagedCount() > 0;
+    this.stageKey = Hashing.farmHashFingerprint64().hashBytes(this.stage.toByteArray()).asLong();
     this.recalled = recalled;
     keys.forEach((row, key) -> tasks.put(row, new Task(row, key)));
   }
@@ -109,8 +116,9 @@ final class Making {
       }
     }
     waiting.removeIf(task -> start(task, crew, 0));
-    // One more for each node hides its pulls. Near the end it would tie tasks to slow nodes.
-    if (waiting.size() > crew.threads()) {
+    // One more for each node hides its pulls. Near the end it would tie tasks to slow nodes,
+    // which only pays in a shuffle, whose tasks mostly wait.
+    if (shuffles || waiting.size() > crew.threads()) {
       waiting.forEach(task -> start(task, crew, 1));
     }
     late.forEach(task -> start(task, crew, 0));

@@ -25,8 +25,8 @@ import org.seqshard.wire.PartsRequest;
 
 /** Pulls runs of bytes from other nodes into scratch space, in one call to each. */
 public final class Parts {
-  /** Enough to hide round trips when there are many nodes with little to give. */
-  private static final int LANES = 4;
+  /** Enough to hide round trips, and a few busy nodes, when many have little to give. */
+  private static final int LANES = 12;
 
   private final String self;
   private final NodeCalls calls;

@@ -8,25 +8,30 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import org.seqshard.cluster.net.RpcErrors;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 
 /**
- * Threads for long computations. They have the lowest priority, so that queries win most of a core,
- * and are platform threads, since a busy virtual thread would hold up every request on its carrier.
+ * Threads for long computations. They have a low priority, so that queries win most of a core, and
+ * are platform threads, since a busy virtual thread would hold up every request on its carrier.
  */
 public final class Workers implements AutoCloseable {
   private final ExecutorService threads;
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   public Workers(String name, int count) {
+    this(name, count, Thread.MIN_PRIORITY);
+  }
+
+  /** For what a build waits on. Uploads and merges fill the time that it leaves. */
+  public static Workers forBuilds(String name) {
+    return new Workers(name, Foreground.BULK_THREADS, Thread.MIN_PRIORITY + 1);
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  private Workers(String name, int count, int priority) {
     this.threads =
         Executors.newFixedThreadPool(
-            count,
-            Thread.ofPlatform()
-                .name(name + "-", 0)
-                .priority(Thread.MIN_PRIORITY)
-                .daemon()
-                .factory());
+            count, Thread.ofPlatform().name(name + "-", 0).priority(priority).daemon().factory());
   }
 
   /** Waits for the work, and throws its failure as a SeqshardException. */

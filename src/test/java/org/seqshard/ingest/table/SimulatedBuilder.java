@@ -60,8 +60,8 @@ final class SimulatedBuilder {
     if (order.hasSpread()) {
       return spread(order.getSpread());
     }
-    if (order.getMake().hasStage()) {
-      stages.put(order.getMake().getStageKey(), order.getMake().getStage());
+    if (!order.getMake().getStage().isEmpty()) {
+      stages.put(order.getMake().getStageKey(), PackedStages.unpack(order.getMake().getStage()));
     }
     return fetch(order.getInputs().getFilesList(), order.getInputs().getSourcesList())
         .thenCompose(
