@@ -12,6 +12,10 @@ record Layer(RangeKind kind, String track) {
     return new Layer(range.getKind(), range.getSection().getTrack());
   }
 
+  boolean hasTrack() {
+    return !track.isEmpty();
+  }
+
   boolean isBins() {
     return kind == RangeKind.BIN_RANGE;
   }

@@ -57,7 +57,7 @@ class AssignerTest {
   @ParameterizedTest
   @ValueSource(ints = {25, 100, 400})
   void fewNodesHoldAWholeCopyWhereTheirMemoryAllows(int nodes) {
-    SimulatedCluster cluster = grown(nodes, 4_300 * MB, 950 * MB);
+    SimulatedCluster cluster = grown(new SimulatedCluster(nodes, 3), 4_300 * MB, 950 * MB);
 
     assertEquals(1, cluster.cover(BIN_RANGE));
     assertEquals(1, cluster.groupsPerNode(BIN_RANGE).getMax());
@@ -67,7 +67,7 @@ class AssignerTest {
 
   @Test
   void cellsFormBetweenLoadsOnceEnoughNodesHaveJoined() {
-    SimulatedCluster cluster = grown(6, BIN_BYTES, SUFFIX_BYTES);
+    SimulatedCluster cluster = grown(new SimulatedCluster(6, 3), BIN_BYTES, SUFFIX_BYTES);
     assertEquals(3, cluster.teams(BIN_RANGE).getFirst().size());
     cluster.addNodes(94, 3);
     cluster.giveEachNode(CACHE_BYTES);
@@ -85,7 +85,7 @@ class AssignerTest {
 
   @Test
   void fullSizeHasThreeEvenCopiesAndItsPromotersEverywhere() {
-    SimulatedCluster cluster = grown(400, 160_000 * MB, 40_000 * MB);
+    SimulatedCluster cluster = grown(new SimulatedCluster(400, 0, 800), 160_000 * MB, 40_000 * MB);
     cluster.addSection("gene", Section.Text.PLAIN, 16_000 * MB);
     cluster.addSection("promoter", Section.Text.PLAIN, 300 * MB);
     cluster.addSection("promoter", Section.Text.VARIANT, 450 * MB);
@@ -93,8 +93,11 @@ class AssignerTest {
     cluster.settle();
 
     assertTrue(cluster.teams(BIN_RANGE).stream().allMatch(team -> team.size() == 3));
-    assertTrue(cluster.cover(BIN_RANGE) <= 160, () -> "" + cluster.cover(BIN_RANGE));
+    assertTrue(cluster.cover(BIN_RANGE) <= 140, () -> "" + cluster.cover(BIN_RANGE));
     assertTrue(cluster.mostBytesOnANode() <= 3_300 * MB, () -> "" + cluster.mostBytesOnANode());
+    var genes =
+        cluster.ranges(SUFFIX_RANGE).stream().filter(r -> r.getSection().getTrack().equals("gene"));
+    assertTrue(genes.map(Range::getGroup).distinct().count() <= 32);
     for (Range range : cluster.ranges(SUFFIX_RANGE)) {
       assertEquals(
           range.getSection().getTrack().equals("promoter"), range.getReplicasCount() == 400);
@@ -102,8 +105,7 @@ class AssignerTest {
   }
 
   /** 9,000 samples on machines of 4 GiB. */
-  private static SimulatedCluster grown(int nodes, long binBytes, long suffixBytes) {
-    var cluster = new SimulatedCluster(nodes, 3);
+  private static SimulatedCluster grown(SimulatedCluster cluster, long binBytes, long suffixBytes) {
     cluster.giveEachNode(CACHE_BYTES);
     for (int batches = 1; batches <= 45; batches += 11) {
       cluster.setSamples(200 * batches);

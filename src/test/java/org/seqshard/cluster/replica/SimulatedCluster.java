@@ -43,11 +43,16 @@ final class SimulatedCluster {
   private int nextId = 1;
 
   SimulatedCluster(int nodes, int zones) {
+    this(nodes, zones, Groups.leastRanges(RangeKind.BIN_RANGE, nodes));
+  }
+
+  SimulatedCluster(int nodes, int zones, int binRanges) {
     addNodes(nodes, zones);
     var assigner = new Assigner(placement());
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       Range empty = Range.newBuilder().setKind(kind).build();
-      add(assigner.place(Collections.nCopies(Groups.leastRanges(kind, nodes), empty)));
+      int count = kind == RangeKind.BIN_RANGE ? binRanges : Groups.leastRanges(kind, nodes);
+      add(assigner.place(Collections.nCopies(count, empty)));
     }
   }
 
