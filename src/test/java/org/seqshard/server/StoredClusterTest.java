@@ -53,6 +53,7 @@ class StoredClusterTest {
       List.of(
           "SELECT sample, tags, tracks, contigs, bases, attributes FROM samples",
           "SELECT * FROM regions",
+          "SELECT sample, locus, nearest_name(locus, 'gene'), nearest(locus, 'gene', 'same'), nearest_name(locus, 'peak') FROM matches WHERE motif = 'GATC'",
           "SELECT * FROM matches WHERE motif IN ('GCACGCCTCCCTACTGCCGATGTA', 'GATCTCTCTGAAAAGAATCTAACCACACGATGCCCGACATCAATAAATAC') AND mismatches <= 2",
           "SELECT * FROM matches WHERE motif = 'GATC' AND NOT near(locus, 'peak', 150)",
           "SELECT sample, count(*) FROM matches WHERE motif = 'ACGTN' AND mismatches <= 1 AND inside(locus, 'gene') GROUP BY sample",

@@ -1,6 +1,8 @@
 package org.seqshard.index.regions;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.lang.foreign.MemorySegment;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.sections.BlockEntry;
 import org.seqshard.index.store.StoredFile;
@@ -11,6 +13,8 @@ import org.seqshard.index.store.StoredFile;
  */
 final class Block {
   static final int REGION_COLUMNS = 3;
+  static final int NAME_NUMBER = StoredRegion.DETAILS.size();
+  static final int DETAIL_COLUMNS = NAME_NUMBER + 1;
 
   final int lists;
   final int regions;
@@ -115,10 +119,23 @@ final class Block {
 
   /** Where in the pool a region has the field at this place of {@link StoredRegion#DETAILS}. */
   long detailAt(int detail, int region) {
+    long offset = details()[detail].get(region);
+    return detail == StoredRegion.NAME
+        ? NumberedName.place(offset, details()[NAME_NUMBER].get(region))
+        : offset;
+  }
+
+  /** Whether some region's name ends in one of these numbers, or in none for 0. */
+  boolean hasNameNumber(LongHashSet numbers) {
+    PackedColumn column = details()[NAME_NUMBER];
+    return IntStream.range(0, regions).anyMatch(region -> numbers.contains(column.get(region)));
+  }
+
+  private PackedColumn[] details() {
     if (details == null) {
-      details = table(detailsAt, beyondAt, StoredRegion.DETAILS.size(), regions);
+      details = table(detailsAt, beyondAt, DETAIL_COLUMNS, regions);
     }
-    return details[detail].get(region);
+    return details;
   }
 
   private PackedColumn[] table(long start, long end, int columns, int rows) {

@@ -2,6 +2,10 @@ package org.seqshard.index.regions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.carrotsearch.hppc.LongHashSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.filter.Conjuncts;
@@ -16,16 +20,26 @@ final class BlockSieve {
   private final Extent extent;
   private final boolean limitsPlaces;
   private final @Nullable Set<String> chroms;
-  private final @Nullable Set<String> names;
-  private final int longestNameBytes;
+  private final boolean limitsNames;
+
+  // The parts of the names.
+  private final Set<String> stems = new HashSet<>();
+  private final LongHashSet numbers = new LongHashSet();
+  private int longestNameBytes;
 
   BlockSieve(Filter filter) {
     this.extent = Extent.of(filter);
     this.limitsPlaces = !extent.equals(EVERYWHERE);
     this.chroms = Conjuncts.allowed(filter, Field.CHROM).map(Set::copyOf).orElse(null);
-    this.names = Conjuncts.allowed(filter, Field.NAME).map(Set::copyOf).orElse(null);
-    this.longestNameBytes =
-        names == null ? 0 : names.stream().mapToInt(n -> n.getBytes(UTF_8).length).max().orElse(0);
+    Optional<List<String>> names = Conjuncts.allowed(filter, Field.NAME);
+    this.limitsNames = names.isPresent();
+    for (String name : names.orElse(List.of())) {
+      byte[] bytes = name.getBytes(UTF_8);
+      var parts = NumberedName.of(bytes);
+      stems.add(new String(parts.stem(), UTF_8));
+      numbers.add(parts.number());
+      longestNameBytes = Math.max(longestNameBytes, bytes.length);
+    }
   }
 
   private boolean liesOutside(Block block) {
@@ -35,9 +49,14 @@ final class BlockSieve {
         || limits.minStart() > binStart.most() + block.startInBin.most();
   }
 
+  private boolean lacksNames(Block block) {
+    return block.pool.bytes() < NumberedName.END_OFFSET
+        && !(block.pool.hasAny(stems, longestNameBytes) && block.hasNameNumber(numbers));
+  }
+
   boolean rejects(Block block) {
     return (limitsPlaces && liesOutside(block))
         || (chroms != null && !block.bins().chroms.hasAny(chroms, Integer.MAX_VALUE))
-        || (names != null && !block.pool.hasAny(names, longestNameBytes));
+        || (limitsNames && lacksNames(block));
   }
 }

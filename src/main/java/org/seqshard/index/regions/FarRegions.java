@@ -34,8 +34,8 @@ public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
   static final int NUMBERS = STRANDS * PER_STRAND;
   static final int NAMES = STRANDS * 2;
 
-  /** A block stores the numbers, and then the names' places in its pool. */
-  static final int COLUMNS = NUMBERS + NAMES;
+  /** A block stores the numbers, then the names' stems, then their numbers. */
+  static final int COLUMNS = NUMBERS + 2 * NAMES;
 
   static final FarRegions NOTHING = new FarRegions(new long[NUMBERS], new byte[NAMES][]);
 
@@ -79,8 +79,12 @@ public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
   static FarRegions of(RegionList list) {
     var beyond = new FarRegions(new long[NUMBERS], new byte[NAMES][]);
     Arrays.setAll(beyond.numbers, list::beyond);
-    Arrays.setAll(beyond.names, slot -> list.block().pool.blob(list.beyond(NUMBERS + slot)));
+    Arrays.setAll(beyond.names, slot -> list.block().pool.blob(nameAt(list, slot)));
     return beyond;
+  }
+
+  private static long nameAt(RegionList list, int slot) {
+    return NumberedName.place(list.beyond(NUMBERS + slot), list.beyond(NUMBERS + NAMES + slot));
   }
 
   /** Shows the strand's nearest region on each side of the list's halo, where there is one. */
@@ -91,14 +95,14 @@ public record FarRegions(long[] numbers, byte[] @Nullable [] names) {
       long end = list.haloStart() - gap;
       long lastStart = end - list.beyond(at + LAST_START_TO_LAST_END);
       long start = lastStart - list.beyond(at + NEAREST_START_TO_LAST_START);
-      visitor.visit(start, end, strand, list.beyond(NUMBERS + slot(strand, false)));
+      visitor.visit(start, end, strand, nameAt(list, slot(strand, false)));
     }
     gap = list.beyond(at + GAP_AFTER);
     if (gap > 0) {
       long start = list.haloEnd() + gap;
       long firstEnd = start + list.beyond(at + FIRST_START_TO_FIRST_END);
       long end = firstEnd + list.beyond(at + FIRST_END_TO_NEAREST_END);
-      visitor.visit(start, end, strand, list.beyond(NUMBERS + slot(strand, true)));
+      visitor.visit(start, end, strand, nameAt(list, slot(strand, true)));
     }
   }
 

@@ -30,9 +30,14 @@ final class Pool {
     this.singleChecksLeft = bytes / FileFormat.BLOCK_BYTES / 2;
   }
 
+  long bytes() {
+    return bytes;
+  }
+
+  /** Takes a blob's offset, or a {@link NumberedName#place}. */
   byte @Nullable [] blob(long offset) {
-    if (offset == 0) {
-      return null;
+    if (offset <= 0) {
+      return offset == 0 ? null : NumberedName.read(this, offset);
     }
     long at = start + offset;
     if (singleChecksLeft > 0) {

@@ -18,7 +18,7 @@ final class PoolValues {
       // These can be too large to keep many of.
       return FieldBytes.decode(field, pool.blob(offset));
     }
-    int slot = (int) ((offset + field.getNumber()) % SLOTS);
+    int slot = (int) (offset + field.getNumber()) & (SLOTS - 1);
     if (offsets[slot] != offset || pools[slot] != pool || fields[slot] != field) {
       values[slot] = FieldBytes.decode(field, pool.blob(offset));
       offsets[slot] = offset;

@@ -1,5 +1,6 @@
 package org.seqshard.index.regions;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.ObjectIntHashMap;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -38,6 +39,16 @@ final class PoolWriter {
 
   long start() {
     return start;
+  }
+
+  /** Adds a name's offset to one column, and its {@link NumberedName#number} to another. */
+  void addName(byte @Nullable [] name, LongArrayList stems, LongArrayList numbers) {
+    NumberedName parts =
+        name != null && out.position() - start < NumberedName.END_OFFSET
+            ? NumberedName.of(name)
+            : null;
+    stems.add(add(parts == null ? name : parts.stem()));
+    numbers.add(parts == null ? 0 : parts.number());
   }
 
   /** Returns the blob's offset. */

@@ -20,9 +20,10 @@ import org.seqshard.index.store.FileOutput;
  *
  * <pre>
  * body
- *   pool     a zero byte for null, then names, types, scores and attributes as blobs
- *   details  table, a row a region: pool offsets of name, type, score and attributes
- *   beyond   table, a row a list: the numbers of FarRegions, and the pool offsets of its names
+ *   pool     a zero byte for null, then stems of names, types, scores and attributes as blobs
+ *   details  table, a row a region: pool offsets of name, type, score and attributes; then
+ *            the number of its {@link NumberedName}
+ *   beyond   table, a row a list: the numbers of FarRegions, its names' offsets, their numbers
  *   bins     table, a row a list: sample less the row, generation, bin's length, ordinal, chrom,
  *            bin's start, halo; then a pool of chroms. Left out if the family has written the same.
  * head, which with the bins is all that a track test or join reads
@@ -51,7 +52,7 @@ public final class RegionWriter {
 
   private final FileOutput out;
   private final SectionWriter sections;
-  private final LongArrayList[] details = columns(StoredRegion.DETAILS.size());
+  private final LongArrayList[] details = columns(Block.DETAIL_COLUMNS);
   private final LongArrayList[] beyond = columns(FarRegions.COLUMNS);
   private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
   private final LongArrayList[] bins = columns(BinTable.COLUMNS);
@@ -91,13 +92,15 @@ public final class RegionWriter {
       StoredRegion region = cursor.nextRegion();
       append(
           regions, region.start() - place.start(), region.end() - region.start(), region.strand());
-      for (int field = 0; field < details.length; field++) {
+      pool.addName(region.name(), details[StoredRegion.NAME], details[Block.NAME_NUMBER]);
+      for (int field = StoredRegion.NAME + 1; field < Block.NAME_NUMBER; field++) {
         details[field].add(pool.add(region.details()[field]));
       }
     }
     append(beyond, head.beyond().numbers());
     for (int slot = 0; slot < FarRegions.NAMES; slot++) {
-      beyond[FarRegions.NUMBERS + slot].add(pool.add(head.beyond().names()[slot]));
+      int column = FarRegions.NUMBERS + slot;
+      pool.addName(head.beyond().names()[slot], beyond[column], beyond[column + FarRegions.NAMES]);
     }
     append(
         bins,

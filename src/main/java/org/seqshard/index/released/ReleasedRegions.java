@@ -29,7 +29,7 @@ import org.seqshard.index.store.StoredFile;
  * <pre>
  * pool     a zero byte for null, then blobs
  * details  table, a row a region: pool offsets of name, type, score and attributes
- * beyond   table, a row a list: the 24 numbers of FarRegions, and the pool offsets of its 6 names
+ * beyond   table, a row a list: the 18 numbers of FarRegions, and the pool offsets of its 6 names
  * head     offsets of pool and details (8 each); sizes of details and beyond, numbers of lists and
  *            of regions (4 each)
  *          table, a row a region: start less the bin's start, length, strand
@@ -40,7 +40,7 @@ import org.seqshard.index.store.StoredFile;
  * </pre>
  */
 public final class ReleasedRegions implements ListCursor {
-  private static final int FAR_NUMBERS = 24;
+  private static final int FAR_NUMBERS = 18;
   private static final int FAR_NAMES = 6;
 
   private record Column(MemorySegment file, long least, int bits, long at) {

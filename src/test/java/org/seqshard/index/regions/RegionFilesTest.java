@@ -131,6 +131,26 @@ class RegionFilesTest {
   }
 
   @Test
+  void namesKeepTheirDigits() {
+    List<String> names =
+        List.of("", "0", "7", "a00", "a007", "a100", "é12", "rs12345678901", "x1000000000", "9z");
+    StoredFile file =
+        merge(List.of(build(List.of(names.stream().map(name -> region(1, 5, name)).toList()))), -1);
+
+    assertEquals(names, column(scan(file, 1, listing(Field.NAME)), 0));
+    for (String name : names) {
+      Scan.Builder named = listing(Field.NAME);
+      named
+          .getLeftBuilder()
+          .getFilterBuilder()
+          .getTextInBuilder()
+          .setField(Field.NAME)
+          .addValues(name);
+      assertEquals(List.of(name), column(scan(file, 1, named), 0));
+    }
+  }
+
+  @Test
   void familyThatFillsSeveralBlocksGivesEveryGroup() {
     List<Region> dense =
         IntStream.range(0, 40_000).mapToObj(i -> region(i, i + 1, "n" + i)).toList();
