@@ -65,7 +65,7 @@ public class SeekBench {
     List<String> single = new ArrayList<>();
     List<String> repeats = new ArrayList<>();
     long touched = 0;
-    while (single.size() < 30_000) {
+    while (single.size() < Integer.getInteger("motifs", 30_000)) {
       int at = random.nextInt(genome.length() - MOTIF_BASES);
       String motif = genome.substring(at, at + MOTIF_BASES);
       var found = LongStream.builder();

@@ -63,30 +63,36 @@ final class Passes {
     run.touch(lineAt, touches);
     for (int i = 0; i < size; i++) {
       if (passing[i] != 0) {
-        rows.read(lines[i], passing[i]);
+        rows.readSifted(lines[i], passing[i]);
         report(matchers[i], accepted(i));
       }
     }
     size = 0;
   }
 
-  /** In a repeat about half are another seed's, so this takes no branch on which. */
   private int accepted(int i) {
     SeedMatcher matcher = matchers[i];
-    int bucket = firstBucket[i];
-    int bucketEndRow = Integer.MAX_VALUE;
-    if (matcher.tellsApart(run.layout(), bucket, endBucket[i] - 1)) {
-      bucket = run.bucketOf(row(i, passing[i]), bucket, endBucket[i]);
-      bucketEndRow = run.firstRow(bucket + 1);
+    EntryTest test = matcher.entryTest();
+    if (!matcher.tellsApart(run.layout(), firstBucket[i], endBucket[i] - 1)) {
+      return accepted(test, firstBucket[i], passing[i]);
     }
     int accepted = 0;
-    for (int entries = passing[i]; entries != 0; entries &= entries - 1) {
-      int row = row(i, entries);
-      while (row >= bucketEndRow) {
-        bucketEndRow = run.firstRow(++bucket + 1);
-      }
-      int place = Integer.numberOfTrailingZeros(entries);
-      accepted |= matcher.accepts(rows.key(bucket, place), rows.left(place)) & 1 << place;
+    int lineRow = lines[i] * LINE_ENTRIES;
+    for (int rest = passing[i], bucket = firstBucket[i]; rest != 0; ) {
+      bucket = run.bucketOf(row(i, rest), bucket, endBucket[i]);
+      int beyond = -1 << Math.min(LINE_ENTRIES, run.firstRow(bucket + 1) - lineRow);
+      accepted |= accepted(test, bucket, rest & ~beyond);
+      rest &= beyond;
+    }
+    return accepted;
+  }
+
+  private int accepted(EntryTest test, int bucket, int entries) {
+    long firstKey = run.layout().firstKey(bucket);
+    int accepted = 0;
+    for (int rest = entries; rest != 0; rest &= rest - 1) {
+      int place = Integer.numberOfTrailingZeros(rest);
+      accepted |= test.accepts(firstKey | rows.keyTail(place), rows.left(place)) & 1 << place;
     }
     return accepted;
   }

@@ -19,6 +19,7 @@ final class RunRows {
   private final Lines lines;
   private final BitSet checkedFamilyLines = new BitSet();
   private final int restBits;
+  private final int farBits;
 
   /** The lines of rests that were read, without their hashes, and where the first place's is. */
   private final int[] rests;
@@ -36,21 +37,27 @@ final class RunRows {
     this.layout = run.layout();
     this.lines = run.lines();
     this.restBits = layout.restBits();
+    this.farBits = layout.farBits();
     this.rests = new int[(LINE_ENTRIES * restBits / Lines.BITS + 2) * Lines.INTS + 2];
   }
 
   /** Reads the entries of a line whose bits are set. */
   void read(int line, int places) {
+    lines.check(run.sievesAt(line, false));
+    lines.check(run.sievesAt(line, true));
+    readSifted(line, places);
+  }
+
+  /** The same, where both lines of sieves have just been checked. */
+  void readSifted(int line, int places) {
     wholeLine = -1;
     copyRests(line, places);
     long rightAt = run.sievesAt(line, false);
     long leftAt = run.sievesAt(line, true);
-    lines.check(rightAt);
-    lines.check(leftAt);
     int farKeyBits = layout.farKeyBits();
     for (int unread = places; unread != 0; unread &= unread - 1) {
       int place = Integer.numberOfTrailingZeros(unread);
-      long far = field(place, 0, layout.farBits());
+      long far = field(place, 0, farBits);
       keyTails[place] =
           (long) lines.charAt(rightAt, place) << farKeyBits | (far & mask(farKeyBits));
       lefts[place] = (int) (far >>> farKeyBits) << SIEVE_BITS | lines.charAt(leftAt, place);
@@ -91,15 +98,19 @@ final class RunRows {
     return layout.firstKey(bucket) | keyTails[place];
   }
 
+  long keyTail(int place) {
+    return keyTails[place];
+  }
+
   long left(int place) {
     return lefts[place];
   }
 
   long pointer(int place) {
-    int skipped = layout.farBits() + layout.offsetBits();
+    int skipped = farBits + layout.offsetBits();
     return Entry.pointerTo(
         familyKey((int) field(place, skipped, restBits - skipped)),
-        (int) field(place, layout.farBits(), layout.offsetBits()) * layout.stride());
+        (int) field(place, farBits, layout.offsetBits()) * layout.stride());
   }
 
   private int familyKey(int number) {

@@ -1,9 +1,8 @@
 package org.seqshard.index.suffix;
 
-import static org.seqshard.index.suffix.Entry.KEY_BASES;
 import static org.seqshard.index.suffix.Entry.KEY_BITS;
-import static org.seqshard.index.suffix.Entry.LEFT_BASES;
 
+import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Probe;
 
@@ -21,7 +20,7 @@ final class SeedMatcher {
   final int bucketBases;
 
   private final Probe probe;
-  private final int maxMismatches;
+  private @Nullable EntryTest entryTest;
 
   /**
    * From the seed's start on: a base that each letter matches, and the low bit of all not plain.
@@ -33,7 +32,7 @@ final class SeedMatcher {
   SeedMatcher(RunLayout layout, long lookup, Probe probe, long plainPlaces) {
     this.lookup = lookup;
     this.probe = probe;
-    this.maxMismatches = probe.maxMismatches() + Lookup.slack(lookup);
+    int maxMismatches = probe.maxMismatches() + Lookup.slack(lookup);
     this.seed = Lookup.seed(lookup);
     this.bucketBases = Math.min(probe.length() - seed.start(), layout.depth());
     long lowest = probe.lowestBases();
@@ -82,29 +81,12 @@ final class SeedMatcher {
     return probe.set(seed.start() + place);
   }
 
-  /** All ones if the entry can be a match that is this seed's to report, and else zero. */
-  int accepts(long key, long left) {
-    int start = seed.start();
-    int rightBases = Math.min(probe.length() - start, KEY_BASES);
-    long window = left << 1 << (63 - 2 * start) | key << (Long.SIZE - KEY_BITS) >>> (2 * start);
-    long differing =
-        probe.mismatchBits(window)
-            & -1L >>> (2 * Math.max(0, start - LEFT_BASES))
-            & -1L << (Long.SIZE - 2 * (start + rightBases));
-    long right = differing << (2 * start);
-    int unseenBases = probe.length() - start - rightBases;
-    int prefixBases = Lookup.prefixBases(lookup);
-    // Negative as soon as one of the margins is.
-    int margins =
-        (maxMismatches - Long.bitCount(differing))
-            | (seed.mismatches() - Long.bitCount(right))
-            | (Long.bitCount(right) + unseenBases - seed.mismatches())
-            | -Long.bitCount((key ^ Lookup.firstKey(lookup)) >>> (KEY_BITS - 2 * prefixBases));
-    for (int parts = seed.laterParts(), allowed = 0; parts != 0; parts &= parts - 1, allowed++) {
-      int before = Integer.numberOfTrailingZeros(parts);
-      margins |= allowed - Long.bitCount(right >>> (Long.SIZE - 2 * before));
+  /** Made when first needed, since most look-ups never get past their sieves. */
+  EntryTest entryTest() {
+    if (entryTest == null) {
+      entryTest = new EntryTest(lookup, seed, probe);
     }
-    return ~margins >> 31;
+    return entryTest;
   }
 
   private long leftOf(long window) {

@@ -10,6 +10,7 @@ import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MarksUse;
 import org.seqshard.index.suffix.Lookup;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.index.suffix.SeedPlan;
 import org.seqshard.index.suffix.SeedPlanner;
 import org.seqshard.index.suffix.SeekTarget;
@@ -78,6 +79,7 @@ final class SearchPlan {
 
   private final BitSet scanned = new BitSet();
   private final double scanNanos;
+  private final int maxCandidates;
   private double seekNanos;
   private double chanceCandidates;
 
@@ -115,6 +117,7 @@ final class SearchPlan {
         scanned.set(pattern.motif());
       }
     }
+    this.maxCandidates = limitCandidates();
   }
 
   private double scopeShare() {
@@ -197,13 +200,21 @@ final class SearchPlan {
    * itself finds out, and stops here.
    */
   int maxCandidates() {
+    return maxCandidates;
+  }
+
+  private int limitCandidates() {
     if (search == Search.SEEK) {
       return MAX_CANDIDATES;
     }
     double most = Math.min(MAX_CANDIDATES, scanNanos / CANDIDATE_NANOS);
     if (sections.localRuns() > 0) {
       int ofRepeat = isNarrow() ? MAX_NARROW_CANDIDATES : MAX_REPEAT_CANDIDATES;
-      most = Math.min(most, ofRepeat + (double) CANDIDATES_A_MOTIF * source.getMotifsCount());
+      // With no track to spare it other candidates, a seek gains only the local seeks' reads.
+      boolean sameCandidates = scope.track().equals(Sections.NO_TRACK) && hasFewMotifs();
+      double even = sameCandidates ? localReadsNanos() / CANDIDATE_NANOS : ofRepeat;
+      most =
+          Math.min(most, Math.min(ofRepeat, even) + CANDIDATES_A_MOTIF * source.getMotifsCount());
     }
     return (int) most;
   }
