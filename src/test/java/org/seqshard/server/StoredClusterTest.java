@@ -57,6 +57,7 @@ class StoredClusterTest {
           "SELECT * FROM matches WHERE motif IN ('GCACGCCTCCCTACTGCCGATGTA', 'GATCTCTCTGAAAAGAATCTAACCACACGATGCCCGACATCAATAAATAC') AND mismatches <= 2",
           "SELECT * FROM matches WHERE motif = 'GATC' AND NOT near(locus, 'peak', 150)",
           "SELECT sample, count(*) FROM matches WHERE motif = 'ACGTN' AND mismatches <= 1 AND inside(locus, 'gene') GROUP BY sample",
+          "SELECT sample, locus, nearest(locus, 'peak'), nearest_name(locus, 'gene', 'same') FROM matches WHERE motif = 'GATC'",
           "SELECT p.sample, p.name, g.name FROM regions p JOIN regions g ON overlapping(p.locus, g.locus) WHERE p.track = 'peak' AND g.track = 'gene'");
 
   private final Path stored;
@@ -113,6 +114,9 @@ class StoredClusterTest {
           new Outcome(5, true), Loader.amend(client, List.of(tracks), false, Progress.SILENT));
       assertEquals(new Outcome(6, true), Loader.load(client, later, true, Progress.SILENT));
       assertAnswers(client, "6", later);
+
+      client.send(Call.post("/v1/purge").with("end_pins", true).with("wait", 0)).close();
+      assertAnswers(client, "7", later);
     }
   }
 
