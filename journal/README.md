@@ -34,7 +34,9 @@ One entry for each design decision: the problem, the options tried and their num
 | [planner](planner.md) | what is pushed to the shards |
 | [plan-reuse](plan-reuse.md) | plans by shape |
 | [scatter](scatter.md) | asking the shards, and hedging |
+| [peers-health](peers-health.md) | one table of peers, sooner hedges, and the simulation |
 | [admission](admission.md) | which queries run, wait or are refused |
+| [overload](overload.md) | refusing by the shards' queues |
 | [reading-and-writing-files](reading-and-writing-files.md) | parsers and output formats |
 | [ambiguous-files](ambiguous-files.md) | files that were misread in silence |
 
@@ -50,6 +52,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [merges-and-clean-up](merges-and-clean-up.md) | merges, splits and deletion |
 | [purge](purge.md) | taking a sample off every disk |
 | [silent-nodes](silent-nodes.md) | paused nodes and hung disks |
+| [trust-and-clocks](trust-and-clocks.md) | listeners on a stopped port, certificates and slewed clocks |
 | [start-up](start-up.md) | nodes, commands and the launcher |
 
 ## Measuring and checking

@@ -30,6 +30,7 @@ call in twenty. The three constants were chosen so that two rounds fit in 500 ms
 
 On a hundred busy machines they were wrong: see [scale](scale.md). The 20 and 60 ms are now the least
 values, pings travel on the stream, and a call that lags far behind its fellows is hedged too.
+[Peers' health](peers-health.md) has the rules that replaced these.
 
 ## Which replica
 

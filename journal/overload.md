@@ -1,0 +1,46 @@
+# Refusing overload early
+
+## The problem
+
+Past its peak a cluster of 100 kept requests waiting 5 s and gave no 429. A node refused only once 96 of a user's queries were running, and a client with 4,000 connections has 40 to each. And the queue was at the shards, where the gateway did not look.
+
+## The signal
+
+A shard says how long a call's work took. The gateway takes the rest of the step's time, less the least round trip that it has seen, as queueing. A shard's own measure of its queue was considered, but on one core much of the wait is in sockets that its network thread has yet to read.
+
+## The control
+
+| option | judged |
+| --- | --- |
+| shards refuse | One refusal in ten leaves 3% of 32-call queries whole. |
+| refuse at random, by each node's last reported delay | A gateway of 400 hears from a given node about once a second, and a queue at three times the peak grows 2 s in that time. Not built. |
+| a fixed number of places | Right when all nodes are gateways, and too few when one is, or over a long link. |
+| **a window of places that narrows with queueing** | It needs only the gateway's own queries, and what is admitted is never dropped. |
+
+One window is not enough. Light calls pass repeats on the shards, so the queue consists of repeats alone: with 16 in flight on a gateway that answers 50 a second, repeats would take 10 s while the mean looked fine. So they have a lane and a window of their own.
+
+In the simulation, with 100 nodes to a copy:
+
+| | offered, of the peak | answered, of the peak | p99, ms |
+| --- | --- | --- | --- |
+| a queue counts as overload after 2 s, and after 100 repeats on that node | 2.6 | 1.9 | 10,700 |
+| also once queueing is twice the target: the first 4 s | 3 | 2.2 | 2,100 |
+| … the next 4 s | 3 | 2.8 | 306 |
+
+The first row had 400 nodes and the others 200. More is answered than at the peak because repeats, which are most of the work, are refused first: 88% of them, against 4% of the rest. That is the price.
+
+## A queue that admission could not see
+
+A node that holds all that a query needs answers it without ever waiting. The queue then forms for the carriers of the virtual threads, and the lane is never full. So the window also narrows while threads wait for a carrier, which moves them into the lane. One node on one core of a crowded machine, 1,000 connections, one run each:
+
+| offered a second | without: answered, p99 | with |
+| --- | --- | --- |
+| 2,000 | 2,000, 19 to 53 ms | 2,000, 34 to 52 ms |
+| 3,000 | 2,499, 1,174 ms | 1,960, 173 ms |
+| 6,000 | 1,430, 2,566 ms | 874, 1,036 ms |
+
+Answers fall because a refusal costs about 130 µs there, and a census 400. In a profile at 7,000 a second, writing and reading the sockets was 26% of the core, and the exception and its JSON 5%. **So 90% of the peak at three times the peak is out of reach wherever a refusal costs over a twentieth of a census**, unless refusals are delayed.
+
+## On separate machines
+
+36 one-core machines answered 8,000 a second with a p99 of 392 ms. At 10,000 and more, over 4,000 connections from one machine, they answered 6,300 to 6,600 and refused the rest of what was sent, but censuses were seconds late. That run shows little: the client was saturated, and the nodes still counted as cold, which then lasted 10,000 queries. It is now 3,000.
