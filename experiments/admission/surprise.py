@@ -15,7 +15,7 @@ token_file, *ports = sys.argv[1:]
 headers = {"Authorization": "Bearer " + Path(token_file).read_text().strip()}
 HEAVY = (
     "SELECT count(*) FROM"
-    " (SELECT chrom, count(*) FROM matches WHERE motif = 'ACG' GROUP BY chrom) WHERE chrom <> ''"
+    " (SELECT chrom, count(*) FROM matches WHERE motif = 'ACGT' GROUP BY chrom) WHERE chrom LIKE 'c%'"
 )
 outcomes = collections.Counter()
 
