@@ -114,7 +114,22 @@ Three nodes, pinned to a core each of a shared machine, held 1,000 genomes of 5 
 
 The machine drifted by more than the builds differ. So one build also switched between the three ways every 2 s, for 15 rounds. `44a69cb` took a median 0.98 of the CPU of its round's first way and won 9 rounds; the second variant took 1.02 and won 7. The p99s were 5.6, 4.6 and 4.3 ms. We had expected a tenth of the CPU, and any gain was too small to see. With three nodes most seeks are local, so a large cluster might gain more.
 
-The harm is plain. No time limit can end a page fault. A network thread that waits in one cannot hear the other replicas, and a query's thread cannot ask them. The node still passes its health check, so its clients stay with it until a collection stops the whole JVM, or the disk answers. A shard thread that hangs leaves the gateway free to ask another replica. A slow disk did no harm, probably because gateways soon avoid its node.
+A busy node now does read its own ranges on the query's thread; [the account of a census](census-cpu.md) says why. The harm is plain. No time limit can end a page fault. A network thread that waits in one cannot hear the other replicas, and a query's thread cannot ask them. The node still passes its health check, so its clients stay with it until a collection stops the whole JVM, or the disk answers. A shard thread that hangs leaves the gateway free to ask another replica. A slow disk did no harm, probably because gateways soon avoid its node.
+
+## Calls that turn out heavy
+
+Lanes on shards went by estimates, and a scan that streams its groups had no lane at all. `experiments/admission/surprise.py` sends each of three nodes 60 `GROUP BY chrom` queries on a sample of a million contigs, and times censuses beside them for 10 s. The nodes shared four cores of a very crowded machine, one run each.
+
+| motif of the heavy query | censuses answered: 0.1.0, now | median, ms | worst, ms |
+| --- | --- | --- | --- |
+| `ACG` | 0, 86 | none answered, 61 | 1,347 now |
+| `ACGT` | 4, 94 | 1,918, 43 | 6,357, 1,211 |
+
+No heavy query ended within the 10 s on either build. One with `ACG` takes about 5 CPU s there, and twelve were admitted at once.
+
+A better estimate would mend one kind of query, so shards now measure. A call reads its thread's CPU clock once a millisecond, at its checks for cancellation. Past 4 ms it needs a turn, of which each core has one. Equal turns would make all long calls end late together, and strict order would put a repeat behind an hour's scan. So the call that has had least goes first up to 64 ms, and longer ones go in order of arrival. A long call reports its time to the gateway, which charges the query for what exceeds the estimate.
+
+A low priority for the thread would have been simpler, but a process without privileges cannot raise it again.
 
 ## Still weak
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 
 @Timeout(60)
 class EffortTest {
@@ -65,6 +66,22 @@ class EffortTest {
     assertEquals(0, heavy.reported.get());
     lane.leave();
     assertEquals(1, lane.freeTurns());
+  }
+
+  @Test
+  void callWithNoLaneIsCancelledOnceItTurnsOutHeavy() {
+    var cancellation = new Cancellation();
+    var effort = new Effort(null, cancellation, _ -> {});
+    effort.run(cancellation::check);
+    assertFalse(cancellation.isCancelled());
+
+    Runnable endless =
+        () -> {
+          while (true) {
+            cancellation.check();
+          }
+        };
+    assertThrows(SeqshardException.class, () -> effort.run(endless));
   }
 
   @Test
