@@ -2,6 +2,7 @@ package org.seqshard.index.regions;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.index.spill.Bisect;
 import org.seqshard.index.store.BitPacking;
@@ -14,7 +15,14 @@ final class PackedColumn {
   private static final PackedColumn ZEROS =
       new PackedColumn(new Varints(MemorySegment.ofArray(new byte[3 * Long.BYTES]), 0), 0);
 
+  /** Unpacking so many paged rows takes about as long as reading one alone. */
+  private static final int ROWS_A_READ = 16;
+
+  /** Bounds the heap that a block takes. */
+  private static final int MOST_KEPT_ROWS = 1 << 14;
+
   private final MemorySegment file;
+  private final int rows;
   private final long least;
   private final long spread;
   private final int spreadBits;
@@ -30,7 +38,11 @@ final class PackedColumn {
   private final long pagesAt;
   private final long exceptionsAt;
 
+  private int reads;
+  private long @Nullable [] unpacked;
+
   private PackedColumn(Varints in, int rows) {
+    this.rows = rows;
     file = in.file;
     least = in.signed();
     long head = in.next();
@@ -59,13 +71,18 @@ final class PackedColumn {
   }
 
   long get(int row) {
-    if (spread == 0) {
-      return least;
+    if (pages == 0) {
+      return spread == 0 ? least : least + BitPacking.read(file, codesAt + (long) row * bits, mask);
+    }
+    return unpacked != null ? unpacked[row] : getPaged(row);
+  }
+
+  private long getPaged(int row) {
+    if (rows <= MOST_KEPT_ROWS && ++reads > rows / ROWS_A_READ) {
+      unpacked = unpack(0, rows, new long[rows + 3]);
+      return unpacked[row];
     }
     long code = BitPacking.read(file, codesAt + (long) row * bits, mask);
-    if (pages == 0) {
-      return least + code;
-    }
     if (code == mask && exceptions > 0) {
       int index = firstExceptionFrom(row);
       if (index < exceptions && exceptionRow(index) == row) {
@@ -98,20 +115,20 @@ final class PackedColumn {
    * Puts some rows' values at the front of the array, or of a new one if that is too short. Up to
    * three cells after them are spoiled.
    */
-  long[] unpack(int firstRow, int rows, long[] reusable) {
+  long[] unpack(int firstRow, int count, long[] reusable) {
     long[] values = reusable;
-    if (values.length < rows + 3) {
-      int size = rows + rows / 4 + 3;
+    if (values.length < count + 3) {
+      int size = count + count / 4 + 3;
       WorkMemory.take((long) (size - values.length) * Long.BYTES);
       values = new long[size];
     }
-    unpackCodes(firstRow, rows, pages > 1 ? 0 : pages == 1 ? page(0) : least, values);
+    unpackCodes(firstRow, count, pages > 1 ? 0 : pages == 1 ? page(0) : least, values);
     if (pages > 1) {
-      addPages(rows, values);
+      addPages(count, values);
     }
     for (int i = exceptions == 0 ? 0 : firstExceptionFrom(firstRow); i < exceptions; i++) {
       int row = exceptionRow(i) - firstRow;
-      if (row >= rows) {
+      if (row >= count) {
         break;
       }
       values[row] = exceptionValue(i);
@@ -119,12 +136,12 @@ final class PackedColumn {
     return values;
   }
 
-  private void unpackCodes(int firstRow, int rows, long base, long[] values) {
+  private void unpackCodes(int firstRow, int count, long base, long[] values) {
     long bit = codesAt + (long) firstRow * bits;
     if (bits == 0) {
-      Arrays.fill(values, 0, rows, base);
+      Arrays.fill(values, 0, count, base);
     } else if (4 * bits <= BITS_A_READ) {
-      for (int i = 0; i < rows; i += 4, bit += 4L * bits) {
+      for (int i = 0; i < count; i += 4, bit += 4L * bits) {
         long word = BitPacking.read(file, bit, -1);
         values[i] = base + (word & mask);
         values[i + 1] = base + (word >>> bits & mask);
@@ -132,24 +149,24 @@ final class PackedColumn {
         values[i + 3] = base + (word >>> (3 * bits) & mask);
       }
     } else if (2 * bits <= BITS_A_READ) {
-      for (int i = 0; i < rows; i += 2, bit += 2L * bits) {
+      for (int i = 0; i < count; i += 2, bit += 2L * bits) {
         long word = BitPacking.read(file, bit, -1);
         values[i] = base + (word & mask);
         values[i + 1] = base + (word >>> bits & mask);
       }
     } else {
-      for (int i = 0; i < rows; i++, bit += bits) {
+      for (int i = 0; i < count; i++, bit += bits) {
         values[i] = base + BitPacking.read(file, bit, mask);
       }
     }
   }
 
-  private void addPages(int rows, long[] codes) {
+  private void addPages(int count, long[] codes) {
     long[] steps = new long[1 << (bits - lowBits)];
     for (int page = 0; page < pages; page++) {
       steps[page] = page(page) - ((long) page << lowBits);
     }
-    for (int i = 0; i < rows; i++) {
+    for (int i = 0; i < count; i++) {
       codes[i] += steps[(int) (codes[i] >>> lowBits) & (steps.length - 1)];
     }
   }

@@ -46,6 +46,9 @@ class PackedColumnTest {
       int from = random.nextInt(values.length);
       int rows = random.nextInt(values.length - from + 1);
 
+      for (int row = values.length - 1; row >= 0; row -= 20) {
+        assertEquals(values[row], column.get(row), "seed " + seed);
+      }
       assertEquals(table.length, in.position(), "seed " + seed);
       assertArrayEquals(
           values,
