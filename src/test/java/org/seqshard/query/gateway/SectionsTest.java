@@ -74,6 +74,18 @@ class SectionsTest {
       assertTrue(plan(cluster, Search.LOCAL).contains("local seek"));
       long version = load(cluster, 4, 3000, 14_000);
       assertAgrees(cluster, "new variants in old and in new cells of the track");
+      String join =
+          query(2, true)
+              .replace(
+                  "sample, chrom_start, strand FROM matches",
+                  "m.sample, m.locus, r.locus FROM matches m, regions r")
+              .replace(
+                  "overlapping(locus, 'site')", "overlapping(m.locus, r.locus) AND track = 'site'");
+      assertEquals(
+          TestCluster.reference(List.copyOf(samples.values()), join),
+          cluster.query(join, Search.SEEK));
+      assertTrue(
+          cluster.query("EXPLAIN " + join, Search.SEEK).toString().contains("of the track site"));
       String query = query(2, true);
       List<String> atVersion = TestCluster.reference(List.copyOf(samples.values()), query);
 
