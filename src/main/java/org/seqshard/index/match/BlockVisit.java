@@ -1,5 +1,7 @@
 package org.seqshard.index.match;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Cover;
@@ -31,6 +33,11 @@ final class BlockVisit {
       core = block.core();
       core.fetch(prefetch);
     }
+  }
+
+  /** After {@link #fetchCore}. */
+  void fetchCoreAt(int offset, Prefetch prefetch) {
+    requireNonNull(core).fetchLanes(offset, prefetch);
   }
 
   /** Like the next two, moved to an offset. */

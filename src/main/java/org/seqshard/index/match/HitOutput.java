@@ -2,7 +2,6 @@ package org.seqshard.index.match;
 
 import static java.util.Objects.requireNonNull;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
@@ -123,13 +122,13 @@ final class HitOutput {
   }
 
   /** Adds a hit of the lanes that follow the dictionary there, but for those in some sets. */
-  void addAllBut(DictionaryHit hit, BlockVisit visit, IntArrayList lacking) {
+  void addAllBut(DictionaryHit hit, BlockVisit visit, int[] lacking, int from, int to) {
     carrying.set(visit.core(hit.anchor()).lanes());
     if (carrying.isEmpty()) {
       return;
     }
-    for (int i = 0; i < lacking.size(); i++) {
-      visit.sets.remove(lacking.get(i), carrying);
+    for (int i = from; i < to; i++) {
+      visit.sets.remove(lacking[i], carrying);
     }
     ownership.keepReporting(hit, visit, carrying);
     addReported(hit, visit, carrying);

@@ -1,6 +1,8 @@
 package org.seqshard.index.match;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.text.Edit;
 import org.seqshard.index.text.EditTable;
@@ -16,7 +18,10 @@ import org.seqshard.index.text.Prefetch;
  * together, and their misses overlap.
  */
 final class Settler {
-  private static final int BATCH = 128;
+  private static final int BATCH = 64;
+
+  /** The hit in an edit's window, and the code of the set of its carriers. */
+  private record Edited(DictionaryHit hit, int carriers) {}
 
   private final HitOutput output;
   private final Prefetch prefetch;
@@ -24,8 +29,12 @@ final class Settler {
   private final BlockVisit[] visits = new BlockVisit[BATCH];
   private final int[] firstEdits = new int[BATCH];
 
-  /** The codes of the sets of lanes that lack the current site's plain hit. */
+  // For each look-up in turn: the codes of the sets of lanes that lack its plain hit, and its other
+  // hits. The arrays say where each look-up's end.
   private final IntArrayList lacking = new IntArrayList();
+  private final List<Edited> edited = new ArrayList<>();
+  private final int[] lackingEnds = new int[BATCH];
+  private final int[] editedEnds = new int[BATCH];
 
   private int size;
 
@@ -55,37 +64,34 @@ final class Settler {
     }
     prefetch.run();
     for (int i = 0; i < size; i++) {
-      fetchEdits(i);
+      firstEdits[i] = visits[i].edits.fetchLetters(firstEdits[i], sites[i].offset, sites[i].end, prefetch);
+      if (sites[i].plain != null) {
+        visits[i].fetchCoreAt(sites[i].offset, prefetch);
+      }
     }
     prefetch.run();
     for (int i = 0; i < size; i++) {
-      settle(sites[i], visits[i], firstEdits[i]);
+      judgeEdits(sites[i], visits[i], firstEdits[i]);
+      lackingEnds[i] = lacking.size();
+      editedEnds[i] = edited.size();
     }
+    prefetch.run();
+    for (int i = 0, next = 0; i < size; i++) {
+      for (; next < editedEnds[i]; next++) {
+        output.addSet(edited.get(next).hit(), visits[i], edited.get(next).carriers());
+      }
+      if (sites[i].plain != null) {
+        int from = i == 0 ? 0 : lackingEnds[i - 1];
+        output.addAllBut(sites[i].plain, visits[i], lacking.buffer, from, lackingEnds[i]);
+      }
+    }
+    lacking.elementsCount = 0;
+    edited.clear();
     size = 0;
   }
 
-  /** Also skips the edits that end before the site. */
-  private void fetchEdits(int lookup) {
-    Site site = sites[lookup];
-    EditTable edits = visits[lookup].edits;
-    for (int i = firstEdits[lookup]; i < edits.size(); i++) {
-      long entry = edits.entry(i);
-      if (edits.offset(entry) >= site.end) {
-        return;
-      }
-      if (edits.reach(entry) > site.offset) {
-        if (site.plain != null || !EditTable.isSubstitution(entry)) {
-          edits.fetchRest(entry, prefetch);
-        }
-      } else if (i == firstEdits[lookup]) {
-        firstEdits[lookup]++;
-      }
-    }
-  }
-
-  private void settle(Site site, BlockVisit visit, int firstEdit) {
+  private void judgeEdits(Site site, BlockVisit visit, int firstEdit) {
     EditTable edits = visit.edits;
-    lacking.elementsCount = 0;
     for (int i = firstEdit; i < edits.size(); i++) {
       long entry = edits.entry(i);
       if (edits.offset(entry) >= site.end) {
@@ -95,19 +101,16 @@ final class Settler {
         continue;
       }
       if (EditTable.isSubstitution(entry)) {
-        settleInPlace(site, visit, entry, edits.substitute(entry, site.offset, site.window));
+        judgeInPlace(site, visit, entry, edits.substitute(entry, site.offset, site.window));
       } else {
-        settleOther(site, visit, entry, edits.edit(entry));
+        judgeOther(site, visit, entry, edits.edit(entry));
       }
-    }
-    if (site.plain != null) {
-      output.addAllBut(site.plain, visit, lacking);
     }
   }
 
-  private void settleOther(Site site, BlockVisit visit, long entry, Edit edit) {
+  private void judgeOther(Site site, BlockVisit visit, long entry, Edit edit) {
     if (edit.shifts() && site.plain != null && site.offset < edit.resume()) {
-      lacking.add(visit.edits.carriers(entry));
+      lacking.add(carriers(visit, entry));
     }
     if (site.offset >= edit.endStart()) {
       return;
@@ -116,25 +119,31 @@ final class Settler {
     if (edit.shifts()) {
       addEdited(site.hit(window, site.matcher.mismatches(0, window), edit), visit, entry);
     } else {
-      settleInPlace(site, visit, entry, window);
+      judgeInPlace(site, visit, entry, window);
     }
   }
 
   /** Takes an edit whose window stands where the plain one does, in its carriers' text. */
-  private void settleInPlace(Site site, BlockVisit visit, long entry, long window) {
+  private void judgeInPlace(Site site, BlockVisit visit, long entry, long window) {
     int mismatches = site.matcher.mismatches(0, window);
     if (site.plain != null) {
       if (mismatches <= site.matcher.maxMismatches() && output.isAlike(site.plain, mismatches)) {
         return;
       }
-      lacking.add(visit.edits.carriers(entry));
+      lacking.add(carriers(visit, entry));
     }
     addEdited(site.hit(window, mismatches, null), visit, entry);
   }
 
   private void addEdited(@Nullable DictionaryHit hit, BlockVisit visit, long entry) {
     if (hit != null) {
-      output.addSet(hit, visit, visit.edits.carriers(entry));
+      edited.add(new Edited(hit, carriers(visit, entry)));
     }
+  }
+
+  private int carriers(BlockVisit visit, long entry) {
+    int code = visit.edits.carriers(entry);
+    visit.sets.fetch(code, prefetch);
+    return code;
   }
 }

@@ -10,6 +10,8 @@ public final class Cover {
   static final int WHOLE = 2;
   static final int FLAG_BITS = 2;
 
+  private static final int FEW_WORDS = 4;
+
   private final LaneSets sets;
   private final int offsetShift;
   private final Packed events;
@@ -32,6 +34,29 @@ public final class Cover {
     events.fetchAll(prefetch);
   }
 
+  /** Asks for what a move to an offset will read first. */
+  public void fetchLanes(int offset, Prefetch prefetch) {
+    // With few words, a set is not worth the search.
+    int whole = sets.words() > FEW_WORDS ? lastWhole(eventAt(offset, 0), -1) : -1;
+    if (whole >= 0) {
+      sets.fetch(code(whole), prefetch);
+    }
+  }
+
+  /** The last event at or before an offset, if it is not before this one. */
+  private int eventAt(int offset, int first) {
+    return events.floor(first, events.size(), ((offset + 1L) << offsetShift) - 1);
+  }
+
+  /** The last event up to one whose set is whole, but not one before another. */
+  private int lastWhole(int last, int first) {
+    int whole = last;
+    while (whole > first && (events.get(whole) & WHOLE) == 0) {
+      whole--;
+    }
+    return whole;
+  }
+
   /** Moves to the segment that has an offset. */
   public Cover at(int offset) {
     if (offset < start || offset >= end) {
@@ -41,14 +66,9 @@ public final class Cover {
   }
 
   private void moveTo(int offset) {
-    boolean ahead = offset >= end;
-    int target =
-        events.floor(ahead ? event + 1 : 0, events.size(), ((offset + 1L) << offsetShift) - 1);
-    int known = ahead ? event : -1;
-    int from = target;
-    while (from > known && (events.get(from) & WHOLE) == 0) {
-      from--;
-    }
+    int known = offset >= end ? event : -1;
+    int target = eventAt(offset, known + 1);
+    int from = lastWhole(target, known);
     if (from > known) {
       sets.read(code(from), lanes);
     } else if (from < 0) {

@@ -19,7 +19,7 @@ public final class EditTable {
   static final int SHAPE_BYTES = 2;
 
   /** A look-up seldom reads more. */
-  private static final int ENTRIES_FETCHED = 20;
+  private static final int ENTRIES_FETCHED = 16;
 
   private final LaneSets sets;
   private final int bucketShift;
@@ -90,9 +90,25 @@ public final class EditTable {
     return (int) ((entry & ~(-1L << offsetShift)) >>> KIND_BITS);
   }
 
-  /** Asks for what {@link #edit} and the carriers will read first. */
-  public void fetchRest(long entry, Prefetch prefetch) {
-    sets.fetch(code(entry), prefetch);
+  /**
+   * Asks for what {@link #edit} will read of those from an index on that matter from one offset up to
+   * another. Returns the index of the first that may.
+   */
+  public int fetchLetters(int first, int from, int to, Prefetch prefetch) {
+    int reaching = first;
+    for (int i = first; i < size(); i++) {
+      long entry = entry(i);
+      if (offset(entry) >= to) {
+        break;
+      } else if (reach(entry) <= from) {
+        reaching += i == reaching ? 1 : 0;
+      } else if (!isSubstitution(entry)) {
+        // The others' lie next to it.
+        sets.fetch(code(entry), prefetch);
+        break;
+      }
+    }
+    return reaching;
   }
 
   public Edit edit(long entry) {

@@ -11,7 +11,7 @@ import org.seqshard.index.store.BitPacking;
  */
 public final class Packed {
   /** Of a longer stretch, a reader is unlikely to need most, and would pay to have it checked. */
-  private static final int MOST_BITS_FETCHED = 1024 * Byte.SIZE;
+  private static final int MOST_BITS_FETCHED = 4096 * Byte.SIZE;
 
   private final Part part;
   private final MemorySegment body;

@@ -20,12 +20,15 @@ public final class Roster {
   /** With fewer bins than one for so many ids, no lanes are direct. */
   private static final int MOST_IDS_A_BIN = 3;
 
+  /** With fewer words, each is given alone. */
+  private static final int WORDS_A_RUN = 16;
+
   /** Takes words of a bitmap of sample ids. */
   public interface Words {
     void add(int word, long samples);
 
-    /** The words from one up to another are full. */
-    void addAll(int firstWord, int endWord);
+    /** An array by word, in which the caller sets those from one up to another that it has. */
+    long[] run(int firstWord, int endWord);
   }
 
   private final int firstSample;
@@ -100,24 +103,22 @@ public final class Roster {
   /** Gives the sample of each lane in a bitmap. */
   public void samplesOf(LaneBitmap lanes, Words sink) {
     int end = Math.min(lanes.to, Bits.words(direct));
-    int fullEnd = Math.min(end, direct >>> 6);
     int firstWord = firstSample >>> 6;
+    int word = lanes.from;
     long carried = 0;
-    for (int word = lanes.from; word < end; word++) {
+    if (end - word > WORDS_A_RUN) {
+      long[] run = sink.run(firstWord + word, firstWord + end - 1);
+      for (int last = Math.min(end - 1, run.length - firstWord); word < last; word++) {
+        run[firstWord + word] = lanes.words[word] << firstSample | carried;
+        carried = lanes.words[word] >>> 1 >>> ~firstSample;
+      }
+    }
+    for (; word < end; word++) {
       long bits = lanes.words[word] & directLanes(word);
       sink.add(firstWord + word, bits << firstSample | carried);
       carried = bits >>> 1 >>> ~firstSample;
-      if (bits == -1) {
-        int full = word + 1;
-        while (word + 1 < fullEnd && lanes.words[word + 1] == -1) {
-          word++;
-        }
-        sink.addAll(firstWord + full, firstWord + word + 1);
-      }
     }
-    if (carried != 0) {
-      sink.add(firstWord + end, carried);
-    }
+    sink.add(firstWord + end, carried);
     for (int lane = lanes.next(direct); lane >= 0; lane = lanes.next(lane + 1)) {
       int sample = sample(lane);
       sink.add(sample >>> 6, 1L << sample);
