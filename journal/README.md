@@ -11,7 +11,8 @@ One entry for each design decision: the problem, the options tried and their num
 | [why-these-bins](why-these-bins.md) | how genomes are cut |
 | [landmarks](landmarks.md) | keeping one locus in one family as the cohort grows |
 | [tiling](tiling.md) | how a bin finds its text in a dictionary |
-| [span-layout](span-layout.md) | how spans are stored |
+| [span-layout](span-layout.md) | how 0.1.0 stored spans |
+| [edits](edits.md) | storing and counting variants where they lie, and whether substitutions get suffix entries |
 | [suffix-entries-and-seeds](suffix-entries-and-seeds.md) | entries, seeds and the stride |
 | [motif-batches](motif-batches.md) | batches of motifs, and checks in the seek |
 | [marks](marks.md) | region tests without positions |

@@ -1,5 +1,7 @@
 # From candidates to counts
 
+This is about 0.1.0, in which every variant was a piece of text, and its `TextBench`. [Edits](edits.md) has what changed since.
+
 Figures are CPU time of one thread on a shared machine with a load of 20 to 100, from
 `experiments/span-layouts/TextBench.java`, without the suffix array or the network unless stated. The
 cohort is 64 genomes of 50 Mb, where a repeat 24-mer with 2 mismatches has 329,000 hits.

@@ -1,5 +1,7 @@
 # How spans are stored
 
+This is about 0.1.0, in which every variant was a piece of text, and its `TextBench`. [Edits](edits.md) has what changed since.
+
 Figures are CPU time of one thread on a shared 32-core machine with a load of 40 to 100, from
 `experiments/span-layouts/TextBench.java`. Repeated runs differed by up to 40%, so the variants in one
 table ran at the same time. Sizes are exact. Times leave out the suffix array and the network.

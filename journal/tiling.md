@@ -1,5 +1,7 @@
 # Tiling
 
+This is about 0.1.0, in which every variant was a piece of text, and its `TextBench`. [Edits](edits.md) has what changed since.
+
 Figures are CPU time of one thread on a shared machine, from `experiments/span-layouts/TextBench.java`.
 "Tiling" includes writing the blocks.
 

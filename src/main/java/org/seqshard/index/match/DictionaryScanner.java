@@ -36,7 +36,7 @@ final class DictionaryScanner {
   /** So many sieves are filled before any is sifted, since the last is seldom full. */
   private static final int SIEVES = 4;
 
-  private static final int SIEVE_BYTES = 160 * StripSieve.STRIPS;
+  private static final int SIEVE_BYTES = 128 * StripSieve.STRIPS;
 
   private final List<Pattern> patterns;
   private final Expander expander;

@@ -28,6 +28,9 @@ final class StripSieve {
   private final long[] failed = new long[STRIPS];
   private int size;
 
+  /** How many of the counters the last sifting used. */
+  private int bits;
+
   /**
    * The letters to test, each as its set and its place. With 2k + 6 plain ones, some 1 in 3,000
    * random places has no more than k mismatches, and those are better tested one by one.
@@ -80,7 +83,7 @@ final class StripSieve {
   /** For each strip, the offsets with too many mismatches. The array is reused. */
   long[] sift(int[] letters, int maxMismatches) {
     // The counters start so that one mismatch too many makes them overflow.
-    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(maxMismatches);
+    bits = Integer.SIZE - Integer.numberOfLeadingZeros(maxMismatches);
     for (int bit = 0; bit < bits; bit++) {
       Arrays.fill(counters[bit], -(~maxMismatches >>> bit & 1));
     }
@@ -100,6 +103,22 @@ final class StripSieve {
       or(failed, carry);
     }
     return failed;
+  }
+
+  /** After a sifting, also fails those of some offsets that had all the mismatches allowed. */
+  void failAtLimit(long[] offsets) {
+    System.arraycopy(offsets, 0, carry, 0, STRIPS);
+    for (int bit = 0; bit < bits; bit++) {
+      addCarry(counters[bit], carry);
+    }
+    or(failed, carry);
+  }
+
+  /** The 32 bases at one of a strip's offsets. */
+  long window(int strip, int start) {
+    long h = high[strip] << start | nextHigh[strip] >>> 1 >>> ~start;
+    long l = low[strip] << start | nextLow[strip] >>> 1 >>> ~start;
+    return Long.expand(h >>> Bases.WINDOW, ~Bases.LOW_BITS) | Long.expand(l >>> Bases.WINDOW, Bases.LOW_BITS);
   }
 
   private void findMismatches(int letter, long[] mismatches) {

@@ -1,6 +1,7 @@
 package org.seqshard.index.match;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Probe;
@@ -10,21 +11,25 @@ import org.seqshard.index.dna.Probe;
  * or the text that an edit makes. Bitmaps of starts or bases have the first in the top bit.
  */
 final class Strips {
-  private static final int WORDS = 3;
+  private static final int RARELY_NEAR_LETTERS = 8;
 
   private final StripSieve sieve = new StripSieve();
 
   /** Each strip's first start, as a candidate. */
   private final long[] places = new long[StripSieve.STRIPS];
 
-  private final long[] words = new long[WORDS * StripSieve.STRIPS];
+  /** The starts that are wanted of an edit's strip. All of the dictionary's are, so it has -1. */
   private final long[] starts = new long[StripSieve.STRIPS];
-  private final boolean[] edited = new boolean[StripSieve.STRIPS];
 
-  /** Two words for each strip: the bases for which some bin has another. */
-  private final long[] substituted = new long[2 * StripSieve.STRIPS];
+  // The bases for which some bin has another: a strip's own, and the next ones.
+  private final long[] substituted = new long[StripSieve.STRIPS];
+  private final long[] substitutedNext = new long[StripSieve.STRIPS];
 
-  private boolean anySubstituted;
+  private long anySubstituted;
+
+  // What unchangedFor gave last, and for how many bases.
+  private final long[] unchanged = new long[StripSieve.STRIPS];
+  private int unchangedBases;
 
   boolean isFull() {
     return sieve.size() == StripSieve.STRIPS;
@@ -32,41 +37,47 @@ final class Strips {
 
   void clear() {
     sieve.clear();
-    anySubstituted = false;
+    anySubstituted = 0;
+    unchangedBases = 0;
   }
 
   /** Adds the dictionary's text from a word of an array on, with its substituted bases. */
-  void addPlain(long place, long[] text, int word, long changed, long changedAfter) {
-    substituted[2 * sieve.size()] = changed;
-    substituted[2 * sieve.size() + 1] = changedAfter;
-    anySubstituted |= (changed | changedAfter) != 0;
-    add(place, text, word, -1, false);
+  void addPlain(long place, long[] text, int word, long changed, long changedNext) {
+    anySubstituted |= changed | changedNext;
+    add(place, text, word, -1, changed, changedNext);
   }
 
-  /** Adds some starts of an edit's text. */
+  /** Adds some starts of an edit's text, which has at most 63. */
   void addEdited(long place, long[] text, long wantedStarts) {
-    add(place, text, 0, wantedStarts, true);
+    add(place, text, 0, wantedStarts, 0, 0);
   }
 
-  private void add(long place, long[] text, int word, long wantedStarts, boolean isEdited) {
+  private void add(long place, long[] text, int word, long wanted, long changed, long changedNext) {
     int strip = sieve.size();
     places[strip] = place;
-    starts[strip] = wantedStarts;
-    edited[strip] = isEdited;
-    for (int i = 0; i < WORDS; i++) {
-      words[WORDS * strip + i] = text[word + i];
-    }
+    starts[strip] = wanted;
+    substituted[strip] = changed;
+    substitutedNext[strip] = changedNext;
     sieve.add(text[word], text[word + 1], text[word + 2]);
   }
 
   /** Adds a candidate wherever a pattern's probe fits, or a substitution may make it fit. */
   void find(Probe probe, int pattern, LongArrayList found) {
-    int allowed = probe.maxMismatches() + (anySubstituted ? 1 : 0);
+    int slack = anySubstituted == 0 ? 0 : 1;
+    int allowed = probe.maxMismatches() + slack;
     long[] failed = sieve.sift(StripSieve.letters(probe, allowed), allowed);
+    // A longer probe seldom comes so near by chance.
+    if (slack > 0 && probe.length() < 2 * allowed + RARELY_NEAR_LETTERS) {
+      sieve.failAtLimit(unchangedFor(probe.length()));
+    }
     // A probe that starts earlier ends before the edit.
     long reachingEdit = -1L >>> (Bases.WINDOW - probe.length());
     for (int strip = 0; strip < sieve.size(); strip++) {
-      long fits = ~failed[strip] & starts[strip] & (edited[strip] ? reachingEdit : -1);
+      long fits = ~failed[strip];
+      if (fits == 0) {
+        continue;
+      }
+      fits &= starts[strip] == -1 ? -1 : starts[strip] & reachingEdit;
       for (; fits != 0; fits &= fits - 1) {
         int start = 63 - Long.numberOfTrailingZeros(fits);
         if (mayMatch(probe, strip, start)) {
@@ -76,14 +87,32 @@ final class Strips {
     }
   }
 
+  /** For each strip, the starts within so many bases of which none is substituted. */
+  private long[] unchangedFor(int bases) {
+    if (bases != unchangedBases) {
+      unchangedBases = bases;
+      Arrays.fill(unchanged, -1);
+      for (int place = 0; place < bases; place++) {
+        clearChangedAt(place);
+      }
+    }
+    return unchanged;
+  }
+
+  private void clearChangedAt(int place) {
+    int rest = 63 - place;
+    for (int i = 0; i < unchanged.length; i++) {
+      unchanged[i] &= ~(substituted[i] << place | substitutedNext[i] >>> 1 >>> rest);
+    }
+  }
+
   private boolean mayMatch(Probe probe, int strip, int start) {
-    int word = WORDS * strip + start / Bases.WINDOW;
-    long wrong = probe.mismatchBits(Bases.join(words[word], words[word + 1], start % Bases.WINDOW));
+    long wrong = probe.mismatchBits(sieve.window(strip, start));
     int excess = Long.bitCount(wrong) - probe.maxMismatches();
-    if (excess != 1 || edited[strip]) {
+    if (excess != 1) {
       return excess <= 0;
     }
-    long changed = substituted[2 * strip] << start | substituted[2 * strip + 1] >>> 1 >>> ~start;
+    long changed = substituted[strip] << start | substitutedNext[strip] >>> 1 >>> ~start;
     return (Long.compress(wrong, Bases.LOW_BITS) & changed >>> Bases.WINDOW) != 0;
   }
 }

@@ -2,6 +2,7 @@ package org.seqshard.index.match;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -30,6 +31,7 @@ import org.seqshard.index.match.LoadedRanges.Track;
 import org.seqshard.index.match.RandomGenomes.Genome;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Scan;
 
 class MatchScanTest {
@@ -117,6 +119,30 @@ class MatchScanTest {
     long added = loaded.indexedBases() - before;
     assertTrue(added < before / 20, "added " + added + " to " + before);
     checkTexts(loaded);
+  }
+
+  @Test
+  void rebuiltTextIsTheSameWhoeverFoundedIt() {
+    var genomes = new RandomGenomes(new Random(4), 5000, 2500, 2);
+    genomes.setBasesAPrivateVariant(150);
+    Map<Integer, Genome> others = new TreeMap<>();
+    IntStream.range(1, 6).forEach(id -> others.put(id, genomes.next()));
+    List<FileRef> before = new ArrayList<>();
+    List<FileRef> after = new ArrayList<>();
+    for (int founder = 0; founder < 2; founder++) {
+      var loaded = new LoadedRanges(FileStore.scratch(folder.resolve("" + founder)), 0, 1);
+      loaded.load(Map.of(0, genomes.next()), List.of());
+      loaded.load(others, List.of());
+      loaded.remove(0);
+      loaded.split(2);
+      before.add(loaded.open().getFirst().textFiles().getFirst().ref());
+      loaded.rebuild();
+      after.add(loaded.open().getFirst().textFiles().getFirst().ref());
+    }
+
+    // A file is named by its content.
+    assertNotEquals(before.getFirst(), before.getLast());
+    assertEquals(after.getFirst(), after.getLast());
   }
 
   @Test
