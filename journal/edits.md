@@ -97,7 +97,7 @@ One run of the slice, both at stride 4, in one suffix range.
 | Alu-like: seek, and settling, µs | 958 and 2,301 | 488 and 2,423 |
 | Microsatellite: seek, µs | 449 | 177 |
 
-Entries win for single-copy motifs, by half, and lose everywhere else. At full size they would be some 145 GB a
+Entries win for single-copy motifs, by half, and lose everywhere else. At full size they would be some 140 GB a
 copy, and a track's share could not lie on every gateway. With 64 genomes they add only two thirds to the array,
 and batches of motifs are the work that is measured. So a cohort starts with entries and drops them once it is deep.
 
@@ -124,7 +124,7 @@ bitmap also takes a track's verdict, a strand or a selection with one AND, so th
 queries. What had to follow the variants was the *reading*: a candidate now touches 3.4 checked pages.
 
 **That the dictionary would be one genome.** It is 2.2. Each sample of the stand-in has a rearrangement of
-its own, and the bins at its breakpoints hold some 5 kb of another family's text, mostly in their flanks. That
+its own, and the bins at its breakpoints hold some 5 kb of another family's text, by estimate mostly in their flanks. That
 is 0.9 genomes, and nearly doubles a repeat's candidates. A 3 Gb genome has one such event too, so at full size
 it is a sixtieth of that. Clusters wider than 32 bases add 0.26.
 

@@ -160,6 +160,7 @@ final class Expander {
       }
     }
     for (Block block : family.text().blocks()) {
+      cancellation.check();
       var visit = new BlockVisit(candidates.key(), block);
       for (Site site : sites) {
         settler.add(site, visit);

@@ -49,6 +49,7 @@ final class LongMatches {
       int piece = dictionary.pieceStart(probed.offset());
       for (int lane = others.next(0); lane >= 0; lane = others.next(lane + 1)) {
         if (positions.beginsWithin(lane, piece, probed.offset())) {
+          cancellation.check();
           compareLane(probed, lane);
         }
       }
