@@ -64,7 +64,8 @@ final class Settler {
     }
     prefetch.run();
     for (int i = 0; i < size; i++) {
-      firstEdits[i] = visits[i].edits.fetchLetters(firstEdits[i], sites[i].offset, sites[i].end, prefetch);
+      firstEdits[i] =
+          visits[i].edits.fetchLetters(firstEdits[i], sites[i].offset, sites[i].end, prefetch);
       if (sites[i].plain != null) {
         visits[i].fetchCoreAt(sites[i].offset, prefetch);
       }

@@ -118,7 +118,8 @@ final class StripSieve {
   long window(int strip, int start) {
     long h = high[strip] << start | nextHigh[strip] >>> 1 >>> ~start;
     long l = low[strip] << start | nextLow[strip] >>> 1 >>> ~start;
-    return Long.expand(h >>> Bases.WINDOW, ~Bases.LOW_BITS) | Long.expand(l >>> Bases.WINDOW, Bases.LOW_BITS);
+    return Long.expand(h >>> Bases.WINDOW, ~Bases.LOW_BITS)
+        | Long.expand(l >>> Bases.WINDOW, Bases.LOW_BITS);
   }
 
   private void findMismatches(int letter, long[] mismatches) {

@@ -6,8 +6,8 @@ import org.seqshard.index.text.Roster;
 
 /**
  * Counts by sample id, added to 64 samples at a time. Each sample has a byte of a word, so eight
- * additions count a hit in any of the 64, without a branch. Over many words these are loops that the
- * compiler turns into vector instructions. Full bytes spill into longs.
+ * additions count a hit in any of the 64, without a branch. Over many words these are loops that
+ * the compiler turns into vector instructions. Full bytes spill into longs.
  */
 final class Tally implements Roster.Words {
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;

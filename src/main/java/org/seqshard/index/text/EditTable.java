@@ -91,8 +91,8 @@ public final class EditTable {
   }
 
   /**
-   * Asks for what {@link #edit} will read of those from an index on that matter from one offset up to
-   * another. Returns the index of the first that may.
+   * Asks for what {@link #edit} will read of those from an index on that matter from one offset up
+   * to another. Returns the index of the first that may.
    */
   public int fetchLetters(int first, int from, int to, Prefetch prefetch) {
     int reaching = first;

@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,7 +33,10 @@ import org.seqshard.index.match.LoadedRanges.Track;
 import org.seqshard.index.match.RandomGenomes.Genome;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.Field;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.Measure;
+import org.seqshard.wire.Output;
 import org.seqshard.wire.Scan;
 
 class MatchScanTest {
@@ -85,7 +90,7 @@ class MatchScanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"900, 400, 200, 1", "240, 160, 2, 2"})
+  @CsvSource({"1200, 400, 200, 1", "240, 160, 2, 2"})
   void wideBlocksAreAnsweredExactly(int samples, int bases, int binBases, int blocks) {
     var random = new Random(1);
     var loaded = new LoadedRanges(FileStore.scratch(folder), 100, 1);
@@ -95,11 +100,26 @@ class MatchScanTest {
       IntStream.range(first, first + samples / 3).forEach(id -> batch.put(id, genomes.next()));
       loaded.load(batch, List.of());
     }
+    loaded.remove(0);
     loaded.remove(7);
     loaded.split(1);
 
     assertEquals(blocks, loaded.open().getFirst().text().family(0).blocks().size());
     checkScans(loaded, new RandomScans(loaded, random, 100), 8, random);
+
+    // Enough hits in each sample to fill the counters' bytes, in all but the last few ids.
+    BitSet ids = loaded.ids();
+    ids.clear(samples - 100, samples);
+    var census = Scan.newBuilder().setSamples(ByteString.copyFrom(ids.toByteArray()));
+    census.getLeftBuilder().getMatchesBuilder().addMotifs("N");
+    census.addOutputs(Output.newBuilder().setField(Field.SAMPLE)).addMeasures(Measure.COUNT);
+    Multiset<List<Object>> expected = HashMultiset.create();
+    for (int id : ids.stream().toArray()) {
+      String letters = String.join("", loaded.genomes.get(id).contigs().values());
+      expected.add(List.of((long) id), 2 * letters.replace("N", "").length());
+    }
+    List<Pattern> patterns = Pattern.of(census.getLeft().getMatches());
+    assertEquals(expected, run(loaded.open(), census.build(), patterns, null));
   }
 
   @Test
