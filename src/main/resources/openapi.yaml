@@ -158,6 +158,17 @@ paths:
                 properties: { template: { type: string }, purged: { type: integer } }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/uploads/template-copy:
+    post:
+      summary: Have this node fetch a template from another, as the command line does (admin)
+      parameters:
+        - { name: template, in: query, required: true, schema: { type: string }, description: From the template's receipt }
+        - { name: purged, in: query, schema: { type: integer }, description: From the template's receipt }
+        - { name: from, in: query, required: true, schema: { type: string }, description: The URL of a node that has it }
+      responses:
+        "200": { description: As for /v1/uploads/template }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/uploads/track:
     post:
       summary: Upload a region file for an uploaded genome or a stored sample (admin)

@@ -161,6 +161,10 @@ public final class Loads implements AutoCloseable {
     return staging.genome(Form.PACKED, raw, fileName, template, secondUrl);
   }
 
+  public TemplateReceipt copyTemplate(TemplateReceipt earlier, String fromUrl) {
+    return staging.template(earlier, fromUrl);
+  }
+
   public TemplateReceipt uploadTemplate(InputStream raw, Optional<Long> purged) {
     return staging.template(raw, purged);
   }

@@ -1,12 +1,15 @@
 package org.seqshard.ingest;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.Status;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.tools.synth.Cohort;
@@ -222,6 +226,31 @@ class LoadFaultsTest {
     assertEquals(new Outcome(3, true), cluster.load(COHORT.samples(2, 3)));
 
     cluster.assertHoldsExactly(COHORT.samples(1, 3));
+  }
+
+  @Test
+  void templateGoesFromNodeToNodeUntilAPurge() {
+    Node feeder = cluster.nodes.getLast();
+    TemplateReceipt receipt =
+        feeder.loads.uploadTemplate(new ByteArrayInputStream(new byte[800]), Optional.empty());
+    String url = requireNonNull(cluster.catalog.state().nodes().get(feeder.name)).getHttpUrl();
+
+    assertEquals(receipt, coordinator.loads.copyTemplate(receipt, url));
+    cluster.load(COHORT.samples(0, 2));
+    cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
+    var _ = coordinator.loads.purge(false, 0, Optional.empty());
+
+    var refusal =
+        assertThrows(SeqshardException.class, () -> coordinator.loads.copyTemplate(receipt, url));
+    assertEquals(ErrorCode.CONFLICT, refusal.code());
+    var name = Optional.of(receipt.template());
+    var loss =
+        assertThrows(
+            SeqshardException.class,
+            () ->
+                feeder.loads.uploadPackedGenome(
+                    InputStream.nullInputStream(), "", name, Optional.empty()));
+    assertEquals(ErrorCode.UPLOAD_LOST, loss.code());
   }
 
   @Test

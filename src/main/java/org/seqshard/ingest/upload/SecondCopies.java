@@ -24,6 +24,7 @@ import org.seqshard.index.store.PendingFile;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Uploads;
+import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Gives each upload a second holder. The copy is made in the background, so that no sender waits
  * for it; an upload that is lost before then is sent again. Thread-safe.
  */
-public final class SecondCopies {
+public final class SecondCopies implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SecondCopies.class);
 
   /** What one call copies, unless one upload is larger. */
@@ -56,6 +57,7 @@ public final class SecondCopies {
   private final Queue<Upload> waiting = new ConcurrentLinkedQueue<>();
   private final Cache<String, SeqshardException> failing =
       Caffeine.newBuilder().expireAfterWrite(PAUSE_AFTER_FAILURE).build();
+  private final Workers writers = new Workers("copy", 2);
   private final AtomicInteger arrivingTemplates = new AtomicInteger();
 
   public SecondCopies(
@@ -169,11 +171,16 @@ public final class SecondCopies {
   }
 
   private void receiveTemplate(List<String> from, String name) {
+    if (!uploads.templates().hold(name) && arrivingTemplates.get() > 0) {
+      throw new SeqshardException(ErrorCode.OVERLOADED, "A template is still arriving.");
+    }
+    pullTemplate(from, name);
+  }
+
+  /** Gets a template from other nodes, unless it is here. */
+  void pullTemplate(List<String> from, String name) {
     if (uploads.templates().hold(name)) {
       return;
-    }
-    if (arrivingTemplates.get() > 0) {
-      throw new SeqshardException(ErrorCode.OVERLOADED, "A template is still arriving.");
     }
     var request = PartsRequest.newBuilder().setWholeTemplate(name).build();
     try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
@@ -185,6 +192,10 @@ public final class SecondCopies {
   }
 
   private Workspace keep(MemorySegment whole, String name) {
+    return writers.run(() -> write(whole, name));
+  }
+
+  private Workspace write(MemorySegment whole, String name) {
     var workspace = Workspace.within(scratch);
     try (PendingFile file = workspace.store().receive()) {
       for (long at = 0; at < whole.byteSize(); at += STEP_BYTES) {
@@ -202,5 +213,10 @@ public final class SecondCopies {
       workspace.close();
       throw e;
     }
+  }
+
+  @Override
+  public void close() {
+    writers.close();
   }
 }

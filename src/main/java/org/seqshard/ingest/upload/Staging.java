@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
@@ -39,6 +40,7 @@ import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.Upload;
@@ -87,16 +89,37 @@ public final class Staging implements AutoCloseable {
   /** Takes the words of a {@link Template}, unless a purge has come since this one. */
   public TemplateReceipt template(InputStream raw, Optional<Long> purged) {
     long known = purged.orElseGet(() -> catalog.current().head().getPurgedVersion());
-    requireNoPurgeSince(known);
-    FileRef file =
-        seconds.whileTemplateArrives(() -> admit(workspace -> keepTemplate(raw, workspace)));
+    return takeTemplate(known, () -> admit(workspace -> keepTemplate(raw, workspace)).getName());
+  }
+
+  /** Gets a template from the node with this URL, which spares its sender's link. */
+  public TemplateReceipt template(TemplateReceipt earlier, String url) {
+    String holder =
+        catalog.current().nodes().values().stream()
+            .filter(node -> node.getHttpUrl().equals(url))
+            .map(NodeRecord::getName)
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new SeqshardException(ErrorCode.BAD_INPUT, "No node has the URL " + url + "."));
+    return takeTemplate(
+        earlier.purged(),
+        () -> {
+          seconds.pullTemplate(List.of(holder), earlier.template());
+          return earlier.template();
+        });
+  }
+
+  private TemplateReceipt takeTemplate(long purged, Supplier<String> transfer) {
+    requireNoPurgeSince(purged);
+    String name = seconds.whileTemplateArrives(transfer);
     try {
-      requireNoPurgeSince(known);
+      requireNoPurgeSince(purged);
     } catch (SeqshardException e) {
-      uploads.templates().discard(file.getName());
+      uploads.templates().discard(name);
       throw e;
     }
-    return new TemplateReceipt(file.getName(), known);
+    return new TemplateReceipt(name, purged);
   }
 
   private FileRef keepTemplate(InputStream raw, Workspace workspace) throws IOException {
@@ -265,5 +288,6 @@ public final class Staging implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+    seconds.close();
   }
 }

@@ -10,6 +10,7 @@ import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.ingest.Loads;
@@ -26,6 +27,7 @@ public record IngestRoutes(Loads loads) {
         Route.post("/v1/uploads/genome", Access.ADMIN, this::uploadGenome),
         Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
         Route.post("/v1/uploads/template", Access.ADMIN, this::uploadTemplate),
+        Route.post("/v1/uploads/template-copy", Access.ADMIN, this::copyTemplate),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
         Route.post("/v1/changes", Access.ADMIN, this::commit),
@@ -44,6 +46,13 @@ public record IngestRoutes(Loads loads) {
             fileName(exchange),
             exchange.parameter("template"),
             exchange.parameter("second")));
+  }
+
+  private void copyTemplate(Exchange exchange) throws IOException {
+    var earlier =
+        new TemplateReceipt(
+            exchange.required("template"), exchange.number("purged", 0, Long.MAX_VALUE).orElse(0L));
+    exchange.sendJson(loads.copyTemplate(earlier, exchange.required("from")));
   }
 
   private void uploadTemplate(Exchange exchange) throws IOException {

@@ -19,11 +19,14 @@ final class ProgressDisplay implements Progress, AutoCloseable {
   private int commits;
 
   ProgressDisplay(String task, long bytes) {
+    var timeLeft = new TimeLeft();
     var builder =
         new ProgressBarBuilder()
             .setTaskName(task)
             .setInitialMax(Math.max(1, bytes))
             .setStyle(ProgressBarStyle.ASCII)
+            .setEtaFunction(
+                state -> timeLeft.estimate(System.nanoTime(), state.getCurrent(), state.getMax()))
             .continuousUpdate();
     if (bytes < 10 * MEGABYTE) {
       builder.setUnit(" kB", 1000);

@@ -15,21 +15,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node for each sample: the one least busy with this sender's, avoiding those that
  * failed lately. A coded genome needs a node that has its template, and more nodes get that only
- * while all that have it are busy. Thread-safe.
+ * while all that have it are busy. Each that has it feeds one other at a time. Thread-safe.
  */
 final class Destinations {
   private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
 
-  /** So many fill a link when each node takes its bytes slowly, beside queries. */
-  private static final int TEMPLATES_AT_ONCE = 6;
+  /**
+   * Over the sender's link. More would make the first later, and one alone may be slow to take it.
+   */
+  private static final int FIRST_SENT_AT_ONCE = 4;
+
+  /** The same once deltas need that link too. */
+  private static final int LATER_SENT_AT_ONCE = 1;
 
   private final List<Destination> all = new ArrayList<>();
   private final int mostHolders;
+  private int sending;
 
   private static final class Destination {
     final URI node;
     final Set<SenderTemplate> held = new HashSet<>();
     final Set<SenderTemplate> arriving = new HashSet<>();
+    boolean feeding;
     int running;
     int taken;
     long avoidedUntilNanos = System.nanoTime();
@@ -47,6 +54,7 @@ final class Destinations {
   final class Turn implements AutoCloseable {
     private final Destination destination;
     private final @Nullable SenderTemplate template;
+    private final @Nullable Destination feeder;
     private boolean bringsTemplate;
 
     private Turn(Destination destination, @Nullable SenderTemplate template) {
@@ -56,6 +64,12 @@ final class Destinations {
           template != null
               && !destination.held.contains(template)
               && destination.arriving.add(template);
+      this.feeder = bringsTemplate ? freeFeeder(template).orElse(null) : null;
+      if (feeder != null) {
+        feeder.feeding = true;
+      } else if (bringsTemplate) {
+        sending++;
+      }
       destination.running++;
       destination.taken++;
     }
@@ -67,7 +81,7 @@ final class Destinations {
     /** Sends the template if this node lacks it. */
     void bringTemplate(Client client, Progress progress) {
       if (template != null && bringsTemplate) {
-        template.sendTo(node(), client, progress);
+        template.sendTo(node(), feeder == null ? null : feeder.node, client, progress);
         synchronized (Destinations.this) {
           destination.held.add(template);
           endBringing();
@@ -79,6 +93,11 @@ final class Destinations {
       if (bringsTemplate) {
         bringsTemplate = false;
         destination.arriving.remove(template);
+        if (feeder != null) {
+          feeder.feeding = false;
+        } else {
+          sending--;
+        }
         Destinations.this.notifyAll();
       }
     }
@@ -125,8 +144,8 @@ final class Destinations {
   Destinations(List<URI> nodes, int genomes) {
     nodes.forEach(node -> all.add(new Destination(node)));
     Collections.shuffle(all);
-    // Sending a template takes about as long as staging a genome, so this minimises the sum.
-    this.mostHolders = (int) Math.ceil(Math.sqrt(genomes));
+    // Each costs a transfer and shares the staging, so their sum is least near the square root.
+    this.mostHolders = (int) Math.ceil(1.5 * Math.sqrt(genomes));
   }
 
   /** May wait for a template to reach a node. */
@@ -144,6 +163,13 @@ final class Destinations {
     }
   }
 
+  private Optional<Destination> freeFeeder(@Nullable SenderTemplate template) {
+    long now = System.nanoTime();
+    return all.stream()
+        .filter(d -> d.held.contains(template) && !d.feeding && d.avoidedForNanos(now) == 0)
+        .min(Comparator.comparingInt(d -> d.running));
+  }
+
   private Optional<Destination> choose(@Nullable SenderTemplate template) {
     long now = System.nanoTime();
     long leastAvoided = all.stream().mapToLong(d -> d.avoidedForNanos(now)).min().orElseThrow();
@@ -158,7 +184,8 @@ final class Destinations {
     long arriving = sound.stream().filter(d -> d.arriving.contains(template)).count();
     boolean widen =
         (holders.isEmpty() || holders.getFirst().running > 0)
-            && arriving < TEMPLATES_AT_ONCE
+            && (freeFeeder(template).isPresent()
+                || sending < (holders.isEmpty() ? FIRST_SENT_AT_ONCE : LATER_SENT_AT_ONCE))
             && holders.size() + arriving < Math.max(1, mostHolders);
     return sound.stream()
         .filter(d -> widen && !holders.contains(d) && !d.arriving.contains(template))

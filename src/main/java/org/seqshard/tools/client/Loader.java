@@ -148,7 +148,7 @@ public final class Loader implements AutoCloseable {
     public void upload() {
       List<SampleFiles> missing =
           samples.stream().filter(s -> !sent.containsKey(s.name())).toList();
-      int threads = Math.max(FEWEST_STREAMS, 3 * Runtime.getRuntime().availableProcessors());
+      int threads = Math.max(FEWEST_STREAMS, 4 * Runtime.getRuntime().availableProcessors());
       try {
         var _ = InParallel.map(missing, Math.min(threads, 4 * client.nodes().size()), this::upload);
       } catch (SeqshardException e) {

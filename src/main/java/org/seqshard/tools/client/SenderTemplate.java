@@ -40,13 +40,16 @@ final class SenderTemplate {
     return purged;
   }
 
-  void sendTo(URI node, Client client, Progress progress) {
-    TemplateReceipt earlier = receipt;
-    Call call =
-        Call.post("/v1/uploads/template").with("purged", earlier == null ? null : earlier.purged());
+  /** Through a node that has it, if one is named and that works; else over this sender's link. */
+  void sendTo(URI node, @Nullable URI feeder, Client client, Progress progress) {
     progress.sendingTemplates(1);
     try {
-      receipt = client.send(node, call.sending(words)).json(TemplateReceipt.class);
+      if (feeder == null || !copy(node, feeder, client)) {
+        receipt =
+            client
+                .send(node, call("/v1/uploads/template").sending(words))
+                .json(TemplateReceipt.class);
+      }
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.CONFLICT) {
         purged = true;
@@ -56,5 +59,23 @@ final class SenderTemplate {
     } finally {
       progress.sendingTemplates(-1);
     }
+  }
+
+  private boolean copy(URI node, URI feeder, Client client) {
+    try {
+      client
+          .send(
+              node, call("/v1/uploads/template-copy").with("template", name()).with("from", feeder))
+          .close();
+      return true;
+    } catch (SeqshardException _) {
+      // Either node may be at fault, which sending it from here will show.
+      return false;
+    }
+  }
+
+  private Call call(String path) {
+    TemplateReceipt earlier = receipt;
+    return Call.post(path).with("purged", earlier == null ? null : earlier.purged());
   }
 }

@@ -43,7 +43,12 @@ public final class MemoryCatalog {
   }
 
   private static NodeRecord record(String name) {
-    return NodeRecord.newBuilder().setName(name).setFolder(name.hashCode()).setBoot(1).build();
+    return NodeRecord.newBuilder()
+        .setName(name)
+        .setHttpUrl("http://" + name)
+        .setFolder(name.hashCode())
+        .setBoot(1)
+        .build();
   }
 
   public void join(String node) {

@@ -95,7 +95,7 @@ class LoaderTest {
         uploads.add(new Upload(exchange.getLocalAddress().getPort(), name));
         replyUnless(uploadFaults.poll(), exchange, new GenomeReceipt(name, 1, 1));
       }
-      case "/v1/uploads/template" -> {
+      case "/v1/uploads/template", "/v1/uploads/template-copy" -> {
         templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
         replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
