@@ -30,6 +30,9 @@ final class Run {
   @Option(names = "--rough", description = "Use dense variants and repeats, and drawn queries.")
   boolean rough;
 
+  @Option(names = "--lulls", description = "Make no change for 25 s in 100, so that cells form.")
+  boolean lulls;
+
   @Option(names = "--dir", required = true, description = "A folder for the history.")
   Path dir = Path.of("");
 
@@ -47,7 +50,7 @@ final class Run {
     try (var recorder = new Recorder(file);
         var workload = new Workload(target, recorder, run, dir.resolve("sent"))) {
       recorder.add(run);
-      workload.start();
+      workload.start(lulls);
       System.err.printf("Seed %d. Faults for %d s from now.%n", seed, seconds);
       faults.happen(workload, recorder, Duration.ofSeconds(seconds));
       workload.finish();

@@ -68,13 +68,13 @@ public final class DrawnQuestions {
           "SELECT sample, %s AS test, count(*) AS hits%s GROUP BY 1, 2"
               .formatted(trackTest(), matches);
       case 8 ->
-          "SELECT sample, locus, nearest(locus, '%1$s') AS found, distance(locus, '%1$s') AS gap%2$s"
+          "SELECT sample, locus, nearest(locus, '%1$s') AS found, nearest_name(locus, '%1$s', 'same') AS name%2$s"
               .formatted(track, matches);
       case 9 ->
           "SELECT m.sample, m.locus, r.name FROM matches m JOIN regions r ON %s WHERE %s AND r.track = '%s'"
               .formatted(fit("m.locus", "r.locus"), search("m."), track);
       case 10 ->
-          "SELECT sample, locus, name FROM regions WHERE track = '%s' AND %s"
+          "SELECT sample, locus, strand, name, score, type, attributes FROM regions WHERE track = '%s' AND %s"
               .formatted(track, trackTest());
       default ->
           "SELECT sample, count(*) AS hits FROM matches WHERE %s AND inside(locus, '%s') GROUP BY sample"

@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
@@ -56,6 +57,23 @@ public record Inspector(Client client, Recorder recorder) {
         .filter(range -> status.nodes().size() >= 5 && range.available() < 3)
         .map(range -> "No third copy of " + range)
         .toList();
+  }
+
+  /** Shows whether there are cells. */
+  String binGroups() {
+    try {
+      List<ClusterStatus.Range> ranges =
+          client.send(Call.get("/v1/status")).json(ClusterStatus.class).ranges();
+      return "replicas of each set of bin ranges: "
+          + ranges.stream()
+              .filter(range -> range.kind().startsWith("bin"))
+              .map(range -> Set.copyOf(range.replicas()))
+              .distinct()
+              .map(Set::size)
+              .toList();
+    } catch (SeqshardException e) {
+      return e.getMessage();
+    }
   }
 
   private List<String> problems() {

@@ -33,6 +33,7 @@ import org.seqshard.tools.client.SentSamples;
 public final class Workload implements AutoCloseable {
   private static final Duration DAWDLE = Duration.ofSeconds(2);
   private static final Duration PROBE_GAP = Duration.ofMillis(200);
+  private static final Duration LULL = Duration.ofSeconds(25);
   private static final int CLEAN_UP_SECONDS = 100;
 
   private final Target target;
@@ -51,6 +52,7 @@ public final class Workload implements AutoCloseable {
   private final ReadWriteLock purging = new ReentrantReadWriteLock();
 
   private volatile boolean stopped;
+  private volatile boolean resting;
 
   public Workload(Target target, Recorder recorder, Event.Began run, Path notes) {
     this.target = target;
@@ -68,8 +70,14 @@ public final class Workload implements AutoCloseable {
     revoked = new RevokedUser(session, target, keep);
   }
 
-  public void start() {
+  /**
+   * With lulls, the changes stop now and then for long enough that groups are joined into cells.
+   */
+  public void start(boolean lulls) {
     writer.settle(Edits.FOUNDING);
+    if (lulls) {
+      loop(this::lull);
+    }
     int nodes = session.client().nodes().size();
     for (int i = 0; i < 2 * nodes; i++) {
       int node = i % nodes;
@@ -88,6 +96,18 @@ public final class Workload implements AutoCloseable {
     SplittableRandom dice = random.split();
     loop(() -> purgeAtTimes(dice));
     loop(this::exportFoundingSample);
+  }
+
+  private void lull() {
+    resting = true;
+    sleepUninterruptibly(LULL);
+    resting = false;
+    for (int second = 0; second < 3 * LULL.toSeconds() && !stopped; second++) {
+      sleepUninterruptibly(Duration.ofSeconds(1));
+      if (second == LULL.toSeconds() / 2) {
+        System.err.println("        " + inspector.binGroups());
+      }
+    }
   }
 
   /** Waits for no reply, so a paused node wakes to queries that were sent after newer versions. */
@@ -118,6 +138,9 @@ public final class Workload implements AutoCloseable {
   }
 
   private boolean make(Edit edit) {
+    while (resting) {
+      sleepUninterruptibly(PROBE_GAP);
+    }
     return edit.kind() == Edit.Kind.REMOVE
         ? holding(purging.readLock(), () -> writer.settle(edit))
         : writer.settle(edit);
@@ -125,7 +148,7 @@ public final class Workload implements AutoCloseable {
 
   private void purgeAtTimes(SplittableRandom dice) {
     sleepUninterruptibly(Duration.ofSeconds(1));
-    if (dice.nextInt(40) == 0) {
+    if (dice.nextInt(40) == 0 && !resting) {
       holding(purging.writeLock(), () -> writer.purge(0).isEmpty());
     }
   }
