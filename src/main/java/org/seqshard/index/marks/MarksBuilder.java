@@ -1,9 +1,11 @@
 package org.seqshard.index.marks;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,8 +29,9 @@ import org.seqshard.wire.TrackChoice;
 
 /** Projects the regions of one build through their samples' spans, into a MARKS file. */
 public final class MarksBuilder {
-  /** Bounds the heap: a family's bins are decoded for so many samples at a time. */
-  private static final int SAMPLES_A_BLOCK = 1024;
+  // These bound the heap: a family's bins are decoded for a run of samples at a time.
+  private static final int BINS_A_BLOCK = 1024;
+  private static final long BASES_A_BLOCK = 1 << 25;
 
   /** The samples that get a track, with one generation each. */
   private record Layer(String track, int section, TrackChoice runs, BitSet samples) {}
@@ -100,11 +103,11 @@ public final class MarksBuilder {
   private void markFamily(
       int key, List<Block> blocks, BitSet samples, List<Layer> layers, MarksIndex earlier) {
     Map<String, Usual> usuals = new HashMap<>();
-    for (int next = samples.nextSetBit(0);
-        next >= 0;
-        next = samples.nextSetBit(next + SAMPLES_A_BLOCK)) {
-      int first = next;
-      IntPredicate wanted = id -> id >= first && id - first < SAMPLES_A_BLOCK && samples.get(id);
+    int[] cuts = cuts(blocks, samples);
+    for (int run = 1; run < cuts.length; run++) {
+      int first = cuts[run - 1];
+      int end = cuts[run];
+      IntPredicate wanted = id -> id >= first && id < end && samples.get(id);
       List<TiledBin> decoded = new ArrayList<>();
       blocks.forEach(
           block -> decoded.addAll(block.decode(lane -> wanted.test(block.sample(lane)))));
@@ -112,7 +115,7 @@ public final class MarksBuilder {
       bins.clear();
       tiles.clear();
       decoded.forEach(this::cut);
-      for (Layer layer : decoded.isEmpty() ? List.<Layer>of() : layers) {
+      for (Layer layer : layers) {
         markLayer(
             key,
             layer,
@@ -121,6 +124,33 @@ public final class MarksBuilder {
             decoded.getLast().sample());
       }
     }
+  }
+
+  /** The first sample of each run, and then one after the last. No run is without bins. */
+  private static int[] cuts(List<Block> blocks, BitSet samples) {
+    var sizes = new LongArrayList();
+    for (Block block : blocks) {
+      for (int lane = 0; lane < block.size(); lane++) {
+        if (samples.get(block.sample(lane)) && block.has(lane)) {
+          long bases = Math.max(block.lanes().length(lane), BASES_A_BLOCK / BINS_A_BLOCK);
+          sizes.add((long) block.sample(lane) << Integer.SIZE | bases);
+        }
+      }
+    }
+    Arrays.sort(sizes.buffer, 0, sizes.size());
+    var cuts = new IntArrayList();
+    long bases = BASES_A_BLOCK;
+    for (int i = 0, last = -1; i < sizes.size(); i++) {
+      int sample = (int) (sizes.get(i) >>> Integer.SIZE);
+      if (sample != last && bases >= BASES_A_BLOCK) {
+        cuts.add(sample);
+        bases = 0;
+      }
+      bases += (int) sizes.get(i);
+      last = sample;
+    }
+    cuts.add(samples.length());
+    return cuts.toArray();
   }
 
   private static long id(int sample, int ordinal) {

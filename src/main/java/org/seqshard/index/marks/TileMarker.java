@@ -9,6 +9,12 @@ import java.util.List;
 
 /** Works out a tile's usual marks and exceptions, from its stretches in order of sample. */
 final class TileMarker {
+  /**
+   * In a satellite, a sample visits a tile hundreds of times, from places with different regions.
+   * Exact marks would be many, and leave it unsure all the same.
+   */
+  private static final int MOST_STRETCHES = 24;
+
   private final MarkList own = new MarkList();
   private final MarkList other = new MarkList();
   private final BitSet filled = new BitSet();
@@ -77,40 +83,67 @@ final class TileMarker {
   /** Adds the entries of the samples that are exceptions, and returns the cells that need them. */
   long findExceptions(List<Stretch> stretches, MarkList usual, LongArrayList entries) {
     long cells = 0;
-    long usualCells = usual.cells();
     for (int from = 0, to = 0; from < stretches.size(); from = to) {
-      int sample = stretches.get(from).sample();
-      int before = entries.size();
-      boolean isException = false;
-      for (; to < stretches.size() && stretches.get(to).sample() == sample; to++) {
-        Stretch stretch = stretches.get(to);
-        if (stretch.use() == Stretch.Use.INSERTED) {
-          cells |= stretch.marks(own).cells() & ~usualCells;
-        } else if (stretch.use() == Stretch.Use.OWNED) {
-          if (differs(stretch, stretch.first(), usual)) {
-            isException = true;
-            cells |= own.cellsThatMayDiffer(other, stretch.first(), stretch.last());
-          }
-          for (int mark = 0; mark < own.size(); mark++) {
-            entries.add(MarksWriter.entry(own.get(mark), sample));
-          }
-        }
+      while (to < stretches.size() && stretches.get(to).sample() == stretches.get(from).sample()) {
+        to++;
       }
-      if (!isException) {
-        entries.elementsCount = before;
-      } else if (entries.size() == before) {
-        entries.add(MarksWriter.entry(Mark.BLANK, sample));
-      } else if (mayOverlap(stretches, from, to)) {
-        cells |= addConflicts(stretches.subList(from, to), entries);
-      }
+      cells |= addIfException(stretches.subList(from, to), usual, entries);
     }
     return cells;
   }
 
+  private long addIfException(List<Stretch> ofSample, MarkList usual, LongArrayList entries) {
+    int sample = ofSample.getFirst().sample();
+    int before = entries.size();
+    long cells = 0;
+    boolean isException = false;
+    for (int i = 0; i < ofSample.size(); i++) {
+      Stretch stretch = ofSample.get(i);
+      if (stretch.use() == Stretch.Use.INSERTED) {
+        long touched = stretch.marks(own).cells();
+        cells |= touched == 0 ? 0 : touched & ~usual.cells();
+      } else if (stretch.use() == Stretch.Use.OWNED) {
+        if (differs(stretch, stretch.first(), usual)) {
+          if (ofSample.size() > MOST_STRETCHES) {
+            entries.elementsCount = before;
+            return addRoughly(ofSample, entries) | usual.cells();
+          }
+          isException = true;
+          cells |= own.cellsThatMayDiffer(other, stretch.first(), stretch.last());
+        }
+        for (int mark = 0; mark < own.size(); mark++) {
+          entries.add(MarksWriter.entry(own.get(mark), sample));
+        }
+      }
+    }
+    if (!isException) {
+      entries.elementsCount = before;
+    } else if (entries.size() == before) {
+      entries.add(MarksWriter.entry(Mark.BLANK, sample));
+    } else if (mayOverlap(ofSample)) {
+      cells |= addConflicts(ofSample, entries);
+    }
+    return cells;
+  }
+
+  /** Adds one entry, which leaves the sample unsure wherever it may touch a region. */
+  private long addRoughly(List<Stretch> ofSample, LongArrayList entries) {
+    long cells = 0;
+    for (Stretch stretch : ofSample) {
+      cells |= stretch.use() == Stretch.Use.FLANK ? 0 : stretch.marks(own).cells();
+    }
+    int first = Long.numberOfTrailingZeros(cells) * Marks.CELL_BASES;
+    int last = Mark.LAST_PLACE - Long.numberOfLeadingZeros(cells) * Marks.CELL_BASES;
+    entries.add(
+        MarksWriter.entry(
+            cells == 0 ? Mark.BLANK : Mark.unsure(first, last), ofSample.getFirst().sample()));
+    return cells;
+  }
+
   /** A bin's stretches mostly ascend. */
-  private static boolean mayOverlap(List<Stretch> stretches, int from, int to) {
-    for (int i = from, last = -1; i < to; i++) {
-      Stretch stretch = stretches.get(i);
+  private static boolean mayOverlap(List<Stretch> ofSample) {
+    int last = -1;
+    for (Stretch stretch : ofSample) {
       if (stretch.use() == Stretch.Use.OWNED) {
         if (stretch.first() <= last) {
           return true;

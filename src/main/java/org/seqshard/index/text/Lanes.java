@@ -63,6 +63,11 @@ public final class Lanes {
     return names.get(chroms.getInt(lane));
   }
 
+  /** The bases that its bin owns. */
+  public long length(int lane) {
+    return lengths.get(lane);
+  }
+
   /** The forward-strand start of the stretch of this length at a position. */
   public long chromStart(int lane, int position, int length) {
     return flipped(lane) ? textEnd(lane) - position - length : textStart(lane) + position;

@@ -81,7 +81,8 @@ class VerdictsTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void everyRelationEqualsBruteForce(int seed) {
     var random = new Random(seed);
-    LoadedRanges loaded = load(random, seed == 0 ? 10 : 2000, seed % 2 == 0 ? 2500 : 600, 1 + seed);
+    LoadedRanges loaded =
+        load(random, seed == 0 ? 10 : 2000, List.of(2500, 600, 2500, 150).get(seed), 4 - seed);
     for (int i = 0; i < 8; i++) {
       var fit =
           Fit.newBuilder().setRelationValue(i % 4).setStrandsValue(i < 4 ? 0 : random.nextInt(3));
