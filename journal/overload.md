@@ -41,6 +41,31 @@ A node that holds all that a query needs answers it without ever waiting. The qu
 
 Answers fall because a refusal costs about 130 µs there, and a census 400. In a profile at 7,000 a second, writing and reading the sockets was 26% of the core, and the exception and its JSON 5%. **So 90% of the peak at three times the peak is out of reach wherever a refusal costs over a twentieth of a census**, unless refusals are delayed.
 
+## Against the release
+
+`experiments/admission/pinned.sh` on a quiet machine: four nodes on a core each, 1,000 genomes of 10 Mb, 2,000 connections, 35 to 75 s after a start with no cache of compiled code. Three runs each of `a5d4f34` and `5bc48fb`, in turn. Both peak near 5,400 a second there.
+
+| offered | release: answered | p99, ms | p99 of a 429 | now: answered | p99, ms | p99 of a 429 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | all | 55 to 190 | | all | 76 to 120 | |
+| 7,000 | 5,044 to 5,810 | 540 to 638 | 92 to 131 | 4,254 to 5,440 | 69 to 244 | 15 to 101 |
+| 9,000 | 5,134 to 5,315 | 611 to 665 | 121 to 236 | 5,373 to 6,275 | 90 to 107 | 20 to 36 |
+| 21,000 | 3,305 to 6,198 | 1,626 to 2,113 | 871 to 1,628 | 3,937 to 4,617 | 133 to 144 | 38 to 52 |
+
+At nearly four times the peak, 73 to 85% of it is answered. The release's counts include what it answered late, after the step had ended. At 7,000 we answered fewer than it did. The window's floor was then four places a core, which may have left a core idle while queries waited for other nodes. It is now eight; that was not measured again.
+
+## One user's scans
+
+Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries now rest while light ones on their node average over 10 ms. **Its gain has not been shown.**
+
+| p99 of censuses beside 16 scans, ms | release | without rests | with |
+| --- | --- | --- | --- |
+| the quiet machine above, three runs | 58 to 70 | 38 to 44 | 35 to 43 |
+| a crowded machine, one run | | 76 | 85, and 40% fewer scans |
+| 36 one-core machines, one run | | | 99 |
+
+On the quiet machine the rests seem never to begin. They were kept because the one run on separate machines, where they do, had them and only just met 100 ms. Run that without them, and delete `HeavyShare` if it makes no difference. Scans themselves finish 30% fewer than in the release, with or without rests; we did not find out why.
+
 ## On separate machines
 
 36 one-core machines answered 8,000 a second with a p99 of 392 ms. At 10,000 and more, over 4,000 connections from one machine, they answered 6,300 to 6,600 and refused the rest of what was sent, but censuses were seconds late. That run shows little: the client was saturated, and the nodes still counted as cold, which then lasted 10,000 queries. It is now 3,000.

@@ -85,7 +85,7 @@ public final class Admission {
         new Lane(
             LIGHT,
             new Lane.Control(
-                4 * cores,
+                8 * cores,
                 ofMillis(40),
                 crowded,
                 ofMillis(30),
