@@ -64,25 +64,26 @@ With 64 genomes of 50 Mb, where substitutions keep their entries:
 | Count of 40 letters | 0.24 |
 | Scan: GATC, 8 letters, 24 letters, 20 guides | 0.81, **1.15**, 1.02, 0.73 |
 
-The two losses are where 64 samples have too few variants to repay a look-up of edits, or a mismatch more.
+The two losses are where 64 samples have too few variants to repay a look-up of edits, or a mismatch more. The
+satellite was timed before the [change below](#satellites).
 
 Bytes of TEXT and suffixes together, on sets that nothing was tuned to. Substitutions have entries, but for the
 last row.
 
 | Cohort | TEXT, 0.1.0 and now, kB | Together, now over 0.1.0 |
 | --- | --- | --- |
-| 6 *S. aureus* | 3,065 and 2,025 | 0.96 |
-| 3 *Chlamydia* | 597 and 421 | 0.97 |
-| 418 SARS-CoV-2 | 179 and 126 | 0.86 |
+| 6 *S. aureus* | 3,065 and 2,031 | 0.96 |
+| 3 *Chlamydia* | 597 and 425 | 0.97 |
+| 418 SARS-CoV-2 | 179 and 153 | 0.94 |
 | 90 C4 haplotypes | 123 and 52 | 0.87 |
-| 14 LPA | 245 and 146 | 0.97 |
+| 14 LPA | 245 and 148 | 0.97 |
 | 12 HLA-DRB1 | 18 and 17 | 1.00 |
 | 8 unrelated of 10 Mb | 23,074 and 22,667 | 1.00 |
 | 200 fragmented of 10 Mb | 25,147 and 9,589 | 0.83 |
-| 64 related of 50 Mb | 59,193 and 26,229 | 0.91 |
+| 64 related of 50 Mb | 59,193 and 23,807 | 0.88 |
 | 400 of 5 Mb with ten times the private variants, tandem duplications and a new mobile element | 72,228 and 13,523 | 0.71; without entries 0.31 |
 
-The small real sets take under a second to tile in either build, mostly while the JIT compiles. The unrelated
+The unrelated, the fragmented and the last row are from earlier builds of this layout. The small real sets take under a second to tile in either build, mostly while the JIT compiles. The unrelated
 cohort took 9.4 ns a base against 9.1, the fragmented 1.4 against 2.0, and the last 1.6 against 3.8.
 
 ## With entries for substitutions, or with a mismatch more
@@ -115,6 +116,30 @@ and batches of motifs are the work that is measured. So a cohort starts with ent
 
 A purge tiles the remaining bins against an empty dictionary, so the consensus is theirs alone. `MatchScanTest`
 requires the same file, to the byte, whichever purged genome had founded the family.
+
+## Satellites
+
+A load of 3 Gb genomes had ranges that lagged, with half their time in the tiler's search. The slice had not shown it,
+since its satellite is 57 kb. One of 2.6 Mb is cut into bins at other places in each sample, and every window of it
+matches hundreds of copies. The tiler took any of them, and followed it with an edit every 50 bases. New copies were
+therefore never appended, and no later sample found its own.
+
+Now text with eight matches within 32 starts is taken only from a copy that leads on for 2,048 starts with at most one edit
+in 256. That copy is looked for through the windows with at most four entries, which hold its own differences. If there is
+none, the text is appended.
+
+The bins around the satellite of 160 genomes of one 130 Mb chromosome, loaded by 32; the fifth batch:
+
+| Tiler | ns a base | New pieces | TEXT, MB |
+| --- | --- | --- | --- |
+| 0.1.0 | 12.7 | | 18, as a mean |
+| edits, any copy | 22.6 | 8,715 | 9.1 |
+| only a copy that leads on, or any piece that is matched to its end | 6.4 | 2,589 | 1.6 |
+| a short piece only if the right copy goes on after it | 3.3 to 3.9 | 616 | 0.75 |
+
+Trying each candidate by following its edits was slower than the old way. Comparing whole words first rules most out.
+The dictionary of these families is still 3.6 times the satellite and growing, since one place falls to different
+families in different samples. That is for the cutting to mend.
 
 ## Wrong guesses
 

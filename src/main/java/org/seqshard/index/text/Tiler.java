@@ -6,7 +6,6 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.BinText;
 
@@ -18,7 +17,7 @@ import org.seqshard.index.dna.BinText;
  */
 final class Tiler {
   /** Bounds the work in repeats, where one window has thousands of entries. */
-  private static final int MAX_ENTRIES_TRIED = 24;
+  static final int MAX_ENTRIES_TRIED = 24;
 
   /** A span longer than this shows where the bin runs along older text. */
   private static final int BACKBONE_STARTS = 2 * WINDOW;
@@ -26,31 +25,35 @@ final class Tiler {
   /** A shorter match may be of another copy of a repeat. */
   private static final int SURE_STARTS = 4 * WINDOW;
 
+  /** With so many matches, text is part of a tandem array, and only its own copy will do. */
+  private static final int COPIES_OF_AN_ARRAY = 8;
+
   private final int key;
   private final GrowingDictionary dictionary;
   private final NewText newText;
+  private final BaseRun run;
+  private final TandemArrays arrays;
   private final LongArrayList spans = new LongArrayList();
   private final List<Edit> edits = new ArrayList<>();
   private final IntArrayList editPositions = new IntArrayList();
   private final IntArrayList taken = new IntArrayList();
 
-  // The windows at and after a difference, in the bin and in the dictionary.
-  private final long[] ownWindows = new long[Edit.MAX_BASES + 1];
-  private final long[] plainWindows = new long[Edit.MAX_BASES + 1];
-
   private long[] piece = new long[0];
-  private long[] text = new long[0];
-  private int runEnd;
 
   /** Offset less position on the backbone: where the text resumes after a piece. */
   private int diagonal;
 
   private int matchOffset;
 
+  /** How many places the last search found, as far as it counted. */
+  private int copies;
+
   Tiler(int key, GrowingDictionary dictionary, NewText newText) {
     this.key = key;
     this.dictionary = dictionary;
     this.newText = newText;
+    this.run = new BaseRun(dictionary);
+    this.arrays = new TandemArrays(dictionary, run);
   }
 
   TiledBin tile(int sample, BinText bin) {
@@ -59,12 +62,12 @@ final class Tiler {
       throw new IllegalArgumentException("bin too long: " + bin.bin());
     }
     boolean flipped = bin.bin().flipped();
-    text = flipped ? Packing.reverseComplement(bin.bases(), length) : bin.bases();
+    long[] text = flipped ? Packing.reverseComplement(bin.bases(), length) : bin.bases();
     int[] gaps = flipped ? Packing.mirror(bin.gaps(), length) : bin.gaps().clone();
     dictionary.index();
     diagonal = 0;
     for (int gap = 0; gap <= gaps.length; gap += 2) {
-      runEnd = gap < gaps.length ? gaps[gap] : length;
+      run.enter(text, gap < gaps.length ? gaps[gap] : length);
       tileRun(gap == 0 ? 0 : gaps[gap - 1]);
     }
     for (int i = 0; i < taken.size(); i += 2) {
@@ -87,21 +90,28 @@ final class Tiler {
 
   private void tileRun(int runStart) {
     int covered = runStart;
-    int position = dictionary.isEmpty() ? runEnd : runStart;
-    while (position < runEnd) {
+    int position = dictionary.isEmpty() ? run.end() : runStart;
+    while (position < run.end()) {
       int starts = longestMatch(position, 1);
       if (starts == 0) {
         position++;
         continue;
       }
-      if (isUnsure(position, starts)) {
-        starts = longestMatch(position, WINDOW);
+      starts = longestMatch(position, WINDOW);
+      if (copies >= COPIES_OF_AN_ARRAY) {
+        matchOffset = arrays.ownCopy(position, position + diagonal);
+        starts = run.matchingStarts(position, matchOffset);
+      }
+      if (starts == 0) {
+        // A match that is found later is extended backwards.
+        position += Math.clamp(position - covered, WINDOW, 2 * TandemArrays.WINDOWS);
+        continue;
       }
       int from = position;
       int offset = matchOffset;
       while (from > covered
           && dictionary.isFree(offset - 1)
-          && dictionary.base(offset - 1) == Bases.get(text, from - 1)) {
+          && dictionary.base(offset - 1) == run.base(from - 1)) {
         from--;
         offset--;
       }
@@ -109,11 +119,11 @@ final class Tiler {
       position = follow(from, offset, position + starts);
       covered = position;
     }
-    appendPiece(covered, runEnd);
+    appendPiece(covered, run.end());
   }
 
   private boolean isUnsure(int position, int starts) {
-    return starts < Math.min(SURE_STARTS, runEnd - position);
+    return starts < Math.min(SURE_STARTS, run.end() - position);
   }
 
   /**
@@ -126,16 +136,18 @@ final class Tiler {
     int end = matchEnd;
     dictionary.toggleFree(firstOffset, end - from);
     boolean leaves = false;
-    for (boolean wasUnsure = end - from < SURE_STARTS; end + Edit.CONTEXT < runEnd; ) {
-      Edit edit = editAt(end + Edit.CONTEXT, end + Edit.CONTEXT + shift);
+    for (boolean wasUnsure = end - from < SURE_STARTS; end + Edit.CONTEXT < run.end(); ) {
+      Edit edit = run.editAt(end + Edit.CONTEXT, end + Edit.CONTEXT + shift);
       if (edit == null) {
         break;
       }
       int resume = end + Edit.CONTEXT + edit.added();
-      int starts = matchingStarts(resume, window(resume), edit.resume());
+      int starts = run.matchingStarts(resume, edit.resume());
       boolean unsure = isUnsure(resume, starts);
-      leaves =
-          unsure && wasUnsure && end + longestMatch(end, WINDOW) > resume + starts + SURE_STARTS;
+      if (unsure && wasUnsure) {
+        leaves = end + longestMatch(end, WINDOW) > resume + starts + SURE_STARTS;
+        leaves = copies < COPIES_OF_AN_ARRAY ? leaves : !arrays.leadsOn(resume, edit.resume());
+      }
       if (leaves) {
         break;
       }
@@ -160,50 +172,21 @@ final class Tiler {
     return end;
   }
 
-  /** The smallest edit at a difference after which a whole window agrees, if there is one. */
-  private @Nullable Edit editAt(int position, int offset) {
-    int mostRemoved = dictionary.freeRun(offset - Edit.CONTEXT, WINDOW + Edit.MAX_BASES) - WINDOW;
-    int mostAdded = Math.min(Edit.MAX_BASES, runEnd - position - 1);
-    for (int size = 0; mostRemoved >= 0 && size <= Edit.MAX_BASES; size++) {
-      ownWindows[size] = window(position + size);
-      plainWindows[size] = size <= mostRemoved ? dictionary.window(offset + size) : 0;
-      if (size > 0 && size <= Math.min(mostAdded, mostRemoved) && agree(position, size, size)) {
-        return edit(offset, size, size);
-      }
-      for (int less = size == Edit.MAX_BASES ? 1 : 0; less < size; less++) {
-        if (size <= mostRemoved && less <= mostAdded && agree(position, size, less)) {
-          return edit(offset, size, less);
-        }
-        if (size <= mostAdded && less <= mostRemoved && agree(position, less, size)) {
-          return edit(offset, less, size);
-        }
-      }
-    }
-    return null;
-  }
-
-  private boolean agree(int position, int removed, int added) {
-    return Packing.prefix(plainWindows[removed], runEnd - position - added) == ownWindows[added];
-  }
-
-  private Edit edit(int offset, int removed, int added) {
-    return new Edit(offset, removed, added, added == 0 ? 0 : Packing.prefix(ownWindows[0], added));
-  }
-
   /**
    * The most starts from a position on that match without an edit. Sets {@link #matchOffset}.
    *
    * @param windows how many windows are looked up; the table has one of any 32 that match
    */
   private int longestMatch(int position, int windows) {
-    long window = window(position);
     matchOffset = position + diagonal;
-    int best = matchingStarts(position, window, matchOffset);
-    for (int ahead = 0; ahead < windows; ahead++) {
-      int entry = dictionary.firstEntry(window(position + ahead));
+    int best = run.matchingStarts(position, matchOffset);
+    copies = 0;
+    for (int ahead = 0; ahead < windows && copies < COPIES_OF_AN_ARRAY; ahead++) {
+      int entry = dictionary.firstEntry(run.window(position + ahead));
       for (int tried = 0; entry != 0 && tried < MAX_ENTRIES_TRIED; tried++) {
         int offset = dictionary.offset(entry) - ahead;
-        int starts = offset == matchOffset ? 0 : matchingStarts(position, window, offset);
+        int starts = offset == matchOffset ? 0 : run.matchingStarts(position, offset);
+        copies += starts > 0 ? 1 : 0;
         if (starts > best && !strays(position, offset, starts)) {
           best = starts;
           matchOffset = offset;
@@ -224,28 +207,6 @@ final class Tiler {
         && dictionary.freeRun(offset, SURE_STARTS) == SURE_STARTS;
   }
 
-  private int matchingStarts(int position, long window, int offset) {
-    int left = runEnd - position;
-    if (!dictionary.isFree(offset) || Packing.prefix(dictionary.window(offset), left) != window) {
-      return 0;
-    }
-    // Whole words are compared while the window at their start is free, so inside the piece.
-    int equal = WINDOW;
-    while (equal < left && dictionary.isFree(offset + equal - (WINDOW - 1))) {
-      long difference = dictionary.window(offset + equal) ^ Bases.window(text, position + equal);
-      equal += Long.numberOfLeadingZeros(difference) / 2;
-      if (difference != 0) {
-        break;
-      }
-    }
-    return dictionary.freeRun(offset, equal >= left ? left : equal - (WINDOW - 1));
-  }
-
-  /** A window that outruns its run is padded with A. */
-  private long window(int position) {
-    return position >= runEnd ? 0 : Packing.prefix(Bases.window(text, position), runEnd - position);
-  }
-
   private void appendPiece(int from, int to) {
     if (from == to) {
       return;
@@ -255,7 +216,7 @@ final class Tiler {
       piece = new long[Bases.words(2 * bases)];
     }
     for (int done = 0; done < bases; done += WINDOW) {
-      piece[done / WINDOW] = Packing.prefix(window(from + done), bases - done);
+      piece[done / WINDOW] = Packing.prefix(run.window(from + done), bases - done);
     }
     piece[Math.ceilDiv(bases, WINDOW)] = 0;
     Span.add(spans, from, append(piece, bases), to - from);

@@ -74,6 +74,22 @@ class TilerTest {
   }
 
   @Test
+  void eachPartOfASatelliteIsStoredOnceAndFoundAgain() {
+    var random = new Random(2);
+    String array =
+        substituted(plain.substring(0, 171).repeat(600), random.ints(1000, 0, 171 * 600).toArray());
+    var _ = tiler.tile(0, bin(array.substring(0, 50_000)));
+    var _ = tiler.tile(0, bin(array.substring(48_000)));
+    int length = dictionary.length();
+
+    TiledBin tiled = tiler.tile(1, bin(substituted(array, 70_500).substring(70_003, 80_000)));
+
+    assertEquals(List.of("1>1"), shapes(tiled));
+    assertEquals(1, tiled.spans.length);
+    assertEquals(length, dictionary.length());
+  }
+
+  @Test
   void foundersOwnVariantsAreTheirOwnEdits() {
     List<BinText> founders =
         IntStream.range(1, 6).mapToObj(n -> bin(substituted(plain, 300 * n))).toList();
