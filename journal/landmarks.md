@@ -93,3 +93,11 @@ On 25 one-core machines, option 3 stored 9,000 genomes in 7.53 GB of bins and 2.
 - **A wait.** A keeper that is up but does not answer costs 10 s for each 130 Mb of text that is new to the node. A dead or paused one is passed over 4 s after it is seen to be down. With the keeper of an empty cluster paused, a small load took 13 s.
 - **Keys changed.** Files keep their format, and samples stored earlier still answer and take tracks. But new genomes share no text with them.
 - A table holds 3 million landmarks, which is 6 Gb at the default radius. A larger genome overflows it, and should fare about as it did with its own anchors; that was not run. Nor was a cohort of 3 Gb genomes.
+
+## At 3 Gb, on hundreds of nodes
+
+One 3 Gb genome leaves 1.30 million landmarks in a table that holds 3 million. The next three added 1,616, 291 and 213. At 60 Mb the table grew by 19 entries in 600 genomes, all before the fifth, so a cohort should not fill it.
+
+But each node that takes its first upload fetches all of them, 16 MB in and out. By arithmetic, 320 nodes would keep one keeper's link busy for two minutes, each would give up after 10 s, and their genomes would be cut by their own anchors. Keepers by hash would spread that, but two first genomes could then decide neighbouring landmarks differently, and leave small bins for good.
+
+So the nodes ask up a tree, with eight children each, and one call at a time goes up from a node. The top three form a line, since a keeper's heir used to know only what it had happened to ask. A node now sends only the landmarks of new text, where one new stretch used to send 65,536. A parent is given up on when it is silent, not when it is slow. The tree has run on 100 machines; we did not count the families that resulted.

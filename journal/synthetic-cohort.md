@@ -48,3 +48,7 @@ in mind. Real sets are heavier than either: the sketch measured 8.7 genomes for 
 
 Not modelled: segmental duplications, repeat subfamilies, copy-number changes of tandem arrays, and
 sequencing errors. Each would cost the index more.
+
+## At 3 Gb
+
+The cache held 800 blocks, so each 3 Gb sample made the ancestor and its 96 million sites anew: 12 CPU seconds. The blocks are now kept in two bits a base with their runs of case, 1.6 GB with the sites, in up to 70% of the heap. The first sample makes them on all cores. Text goes through two reused arrays straight into the reader's buffer. A sample takes 1.2 to 3.0 s on a crowded machine, and its checksum is unchanged. Unrelated samples, which cache nothing, now pack and unpack each block for no gain.

@@ -83,9 +83,13 @@ final class SynthCommand implements Callable<Integer> {
     for (List<SampleInput> samples : batches) {
       var watch = Stopwatch.createStarted();
       Loader.Batch batch = loader.batch(samples);
-      patiently(batch::upload, progress);
-      double uploadSeconds = watch.elapsed().toMillis() / 1e3;
-      await(building);
+      double uploadSeconds;
+      try {
+        patiently(batch::upload, progress);
+        uploadSeconds = watch.elapsed().toMillis() / 1e3;
+      } finally {
+        await(building);
+      }
       Runnable commit =
           () -> {
             Outcome outcome = batch.commit(false);
