@@ -14,6 +14,8 @@ One entry for each design decision: the problem, the options tried and their num
 | [span-layout](span-layout.md) | how 0.1.0 stored spans |
 | [edits](edits.md) | storing and counting variants where they lie, and whether substitutions get suffix entries |
 | [suffix-entries-and-seeds](suffix-entries-and-seeds.md) | entries, seeds and the stride |
+| [sections](sections.md) | filtering before candidates travel: arrays for tracks, and repeats found in their bins |
+| [page-advice](page-advice.md) | `MADV_RANDOM` with files larger than memory |
 | [motif-batches](motif-batches.md) | batches of motifs, and checks in the seek |
 | [marks](marks.md) | region tests without positions |
 | [counting](counting.md) | from candidates to counts and rows |
@@ -26,6 +28,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [interval-index](interval-index.md) | the index and its joins |
 | [halo](halo.md) | regions beyond a bin's reach |
 | [labels](labels.md) | finding the ranges of a name or a window |
+| [absent-names](absent-names.md) | a track that a sample lacks, and a chrom that none has |
 | [analyst-features](analyst-features.md) | each feature timed and checked |
 
 ## Queries

@@ -22,6 +22,9 @@ public final class Sections {
   /** Below this, entries for every variant are few, and spare seeks the extra mismatch. */
   public static final int USUAL_DEEP_AT = 100;
 
+  /** Less text, by default 1 Mb, is scanned at once, so local suffixes would only take room. */
+  private static final int RANGE_BYTES_A_DEEP_BASE = 256;
+
   /** The share of the text that all tracks with sections may touch between them. */
   private static final double TRACKS_SHARE = 0.06;
 
@@ -73,7 +76,8 @@ public final class Sections {
       Collection<Section> before, Coverage coverage, long sampleBases, Settings settings) {
     long deepAt = settings.getDeepAt() == 0 ? USUAL_DEEP_AT : settings.getDeepAt();
     long dictionary = Math.max(1, coverage.getDictionary());
-    boolean deep = areDeep(before) || sampleBases / deepAt >= dictionary;
+    boolean large = dictionary >= settings.getRangeBytes() / RANGE_BYTES_A_DEEP_BASE;
+    boolean deep = areDeep(before) || (large && sampleBases / deepAt >= dictionary);
     List<Map.Entry<String, Double>> shares = new ArrayList<>();
     coverage
         .getTracksMap()

@@ -54,4 +54,12 @@ class SectionChoiceTest {
     assertEquals(
         "[all, all in e, all in d, all in c, all in b]", names(choose(List.of(), 2, tracks)));
   }
+
+  @Test
+  void virusesNeverTurnDeep() {
+    Coverage coverage = Coverage.newBuilder().setDictionary(50_000).build();
+    Settings usual = Settings.newBuilder().setRangeBytes(256 << 20).build();
+
+    assertEquals("[all]", names(Sections.choose(List.of(), coverage, 30_000_000_000L, usual)));
+  }
 }
