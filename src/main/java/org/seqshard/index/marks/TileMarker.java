@@ -15,6 +15,9 @@ final class TileMarker {
    */
   private static final int MOST_STRETCHES = 24;
 
+  /** So many stretches, evenly spread, choose the usual marks about as well as all would. */
+  private static final int VOTERS = 64;
+
   private final MarkList own = new MarkList();
   private final MarkList other = new MarkList();
   private final BitSet filled = new BitSet();
@@ -26,7 +29,7 @@ final class TileMarker {
   MarkList chooseUsual(List<Stretch> stretches, int from) {
     MarkList best = fill(stretches, 0, from);
     IntArrayList dissent = dissent(stretches, from, best);
-    if (dissent.size() > stretches.size() / 4) {
+    if (dissent.size() > Math.min(stretches.size(), VOTERS) / 4) {
       for (MarkList rival : List.of(new MarkList(), fill(stretches, dissent.get(0), from))) {
         IntArrayList itsDissent = dissent(stretches, from, rival);
         if (itsDissent.size() < dissent.size()) {
@@ -43,7 +46,7 @@ final class TileMarker {
     var usual = new MarkList();
     filled.clear();
     filled.set(0, from);
-    for (int i = 0; i < stretches.size(); i++) {
+    for (int i = 0, open = Marks.WORD_BASES - from; i < stretches.size() && open > 0; i++) {
       Stretch stretch = stretches.get((leader + i) % stretches.size());
       int first = filled.nextClearBit(stretch.first());
       while (first <= stretch.last() && stretch.use() != Stretch.Use.INSERTED) {
@@ -54,6 +57,7 @@ final class TileMarker {
           usual.join(own.get(mark));
         }
         filled.set(first, last + 1);
+        open -= last + 1 - first;
         first = filled.nextClearBit(last);
       }
     }
@@ -62,7 +66,7 @@ final class TileMarker {
 
   private IntArrayList dissent(List<Stretch> stretches, int from, MarkList usual) {
     var indexes = new IntArrayList();
-    for (int i = 0; i < stretches.size(); i++) {
+    for (int i = 0; i < stretches.size(); i += Math.ceilDiv(stretches.size(), VOTERS)) {
       Stretch stretch = stretches.get(i);
       if (stretch.use() == Stretch.Use.OWNED
           && stretch.last() >= from
