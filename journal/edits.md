@@ -137,6 +137,9 @@ The bins around the satellite of 160 genomes of one 130 Mb chromosome, loaded by
 | only a copy that leads on, or any piece that is matched to its end | 6.4 | 2,589 | 1.6 |
 | a short piece only if the right copy goes on after it | 3.3 to 3.9 | 616 | 0.75 |
 
+A harder case puts a whole array into one family, and gives each sample a variant of its own every 900 bases. With 10 Mb the
+first sample took 79 ns a base and the fifth 10, against 80 to 100 for every sample before. With 60 Mb they took 124 and 20.
+
 Trying each candidate by following its edits was slower than the old way. Comparing whole words first rules most out.
 The dictionary of these families is still 3.6 times the satellite and growing, since one place falls to different
 families in different samples. That is for the cutting to mend.
