@@ -67,6 +67,7 @@ One entry for each design decision: the problem, the options tried and their num
 | --- | --- |
 | [baseline](baseline.md) | the comparison with the first census |
 | [scale](scale.md) | the bottlenecks on the way to 9,000 genomes |
+| [human-size](human-size.md) | what broke at 3 Gb on 100 machines and more |
 | [synthetic-cohort](synthetic-cohort.md) | the stand-in genomes |
 | [load-generator](load-generator.md) | how traffic is sent and timed |
 | [fault-findings](fault-findings.md) | what the fault harness found |
