@@ -53,6 +53,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [voter-readmission](voter-readmission.md) | voters whose disks forget |
 | [load-protocol](load-protocol.md) | a batch as one version or none |
 | [sending-genomes](sending-genomes.md) | genomes as deltas, second copies, and resuming |
+| [build-table](build-table.md) | builds that keep their work and use every core |
 | [placement](placement.md) | where replicas go |
 | [cells](cells.md) | groups as large as memory allows |
 | [merges-and-clean-up](merges-and-clean-up.md) | merges, splits and deletion |

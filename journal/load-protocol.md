@@ -14,6 +14,8 @@ Each upload has a scratch folder of its own. Files are named by content, and in 
 
 ## Any failure ends the try
 
+This and the grid below were later replaced by [a table of tasks](build-table.md).
+
 There is no repair within a build. The coordinator ends its registration, takes a new one and starts again from the uploads. That wastes up to one build for each failure, and in return there is a single recovery path. The registration is also the fence, and the lifetime of every node's scratch space, so nobody sends clean-up messages.
 
 Calls have no deadline, since a human-sized build rightly takes hours. A call ends when the catalog has had its node down for 4 s, or when pings fail. A node whose disk hangs while its network answers is not caught.

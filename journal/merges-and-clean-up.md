@@ -14,7 +14,7 @@ Merges first slept between writes while queries were running (commit a23141c). T
 
 A build cuts its output by the ranges it started with, so the catalog refuses a split during one. With several loaders there is never a gap. Holding the build's turn for a whole split would stop loads for as long as it takes, and ranges grow evenly, so all of them fall due together.
 
-So a split writes and copies its halves beforehand. When a build ends, it cuts only the files that the build added, and tries to commit. After two misses it takes a turn, for that last small step alone.
+So a split writes and copies its halves beforehand. When a build ends, it cuts only the files that the build added, and tries to commit. After two misses it takes a turn, for that last small step alone. Under steady loads that was not enough; see [the gap that builds now leave](build-table.md#splits-and-merges).
 
 ## Clean-up
 
