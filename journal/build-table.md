@@ -38,6 +38,19 @@ Staged suffixes moved from scratch space into the node's store, so that they are
 - We first hedged at three times the mean. On real machines a stage then stood at 79 of 80 tasks, while the other replicas were idle. At 1.5 times and 1 s of slack, the simulation made five tasks twice after one pause: every task that pulled from the paused node looked late before the node looked silent. The slack is now longer than that wait.
 - A node whose disk stalls while it answers pings cost 15 s, more than we had guessed, since its open copies are allowed 1 s a megabyte. A shorter wait would copy whole ranges to stand-ins whenever links are congested, so the bound in the test was set to the design's 20 s for that fault.
 
+## Slow machines
+
+On 100 machines whose speeds differed two to three times, half of a stage's 200 tasks were done at 198 s, and at 310 s nearly all nodes were idle. Only a range's three replicas could take its task, and those are often the same three for all of their ranges. The simulation has 45 nodes that are one to three times as slow as the fastest, and gives the bins' time over that of a perfect share, for three seeds:
+
+| | two ranges a core | four |
+| --- | --- | --- |
+| replicas only | 1.50 to 1.66 | 1.41 to 1.63 |
+| any idle node, and racing slow nodes | 1.31 to 1.39 | **1.14 to 1.21** |
+
+Smaller tasks alone were the obvious cure, and gained almost nothing. A node that is no replica must fetch the range first, so it is asked only if the mean task is longer than that would take beside queries. The loser of a race is stopped. None of this helps a task that is slow for its data, such as a family of satellites; the largest ranges merely start first.
+
+That run also began to split suffix ranges right after its first build. Every run gave its samples at the same 64 quantiles, so a section could have no more than 64 ranges of any size. Each run now starts its samples at a place of its own.
+
 ## Overlap, or build as one
 
 | option | verdict |
@@ -46,7 +59,7 @@ Staged suffixes moved from scratch space into the node's store, so that they are
 | Pull a batch while it waits | Hides a tenth of a build now that genomes travel as deltas. Not built. |
 | **Build all that wait as one** | Chosen. The fixed costs, files and merges are shared too. |
 
-A node hands its change to the node that is building. One catalog entry makes a version for each change. Changes that name the same sample are kept apart, so each can be worked out against the same state. If one is refused at the commit, the rest are built again, since its samples are in the files. A hand-over without an answer may yet commit, so any later failure of that change is reported as an unknown outcome.
+A node hands its change to the node that builds next. At first it went to the one that was building, and three senders were then seldom grouped: each change arrived alone at a node that had to queue again, so three nodes took turns for ever. One catalog entry makes a version for each change. Changes that name the same sample are kept apart, so each can be worked out against the same state. If one is refused at the commit, the rest are built again, since its samples are in the files. A hand-over without an answer may yet commit, so any later failure of that change is reported as an unknown outcome.
 
 A new coordinator gets the changes in another order, or other ones, so the keys differ and a shared build starts again. With one node in 400 failing every 30 s, that strikes one build of 200 s in sixty.
 
@@ -64,7 +77,7 @@ After 45 batches back to back, one range had 137 files and four times its limit.
 | Split during a build, and cut the build's files afterwards | Needs a new kind of task, and a fence against splits that keep refusing the commit. |
 | **One gap for all that are ready** | Chosen. A split waits on a thread of its own, and notes itself in the catalog; the next build waits while such splits are being made. |
 
-Starting with two ranges a core avoids most splits: 750 ranges hold 190 GB.
+Starting with four ranges a core avoids most splits of bins: 1,500 ranges hold 400 GB.
 
 ## Measurements
 

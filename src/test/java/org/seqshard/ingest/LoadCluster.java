@@ -248,7 +248,7 @@ public final class LoadCluster implements AutoCloseable {
   /** Orders share one method, so they go by what they ask for. */
   private static String stepOf(Order order) {
     if (!order.hasMake()) {
-      return order.hasSpread() ? "Spread" : "Fetch";
+      return order.hasSpread() ? "Spread" : order.hasDrop() ? "Drop" : "Fetch";
     }
     if (order.getMake().getRange().getKind() == RangeKind.SUFFIX_RANGE) {
       return "MergeSuffixes";

@@ -28,7 +28,9 @@ public final class SuffixCuts {
     var run = new Run(file);
     var rows = new RunRows(run);
     List<Bound> samples = new ArrayList<>();
-    for (long row = step / 2; row < run.entries(); row += step) {
+    // Runs have much the same spread of keys, so from one start their samples would fall in clumps.
+    long first = Math.floorMod(file.ref().getName().hashCode(), step);
+    for (long row = first; row < run.entries(); row += step) {
       samples.add(rows.bound((int) row));
     }
     return samples;

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.Cancellation;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.range.BinRange;
@@ -20,7 +21,6 @@ import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.SuffixCuts;
 import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.index.text.NewText;
-import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.StagedSlices;
 import org.seqshard.ingest.transfer.Workers;
@@ -46,20 +46,21 @@ public final class BinBuilder {
     this.workers = workers;
   }
 
-  TaskResult run(BinTask task, Range range, Site site) {
+  TaskResult run(BinTask task, Range range, Cancellation stop) {
     if (!task.getPurge()) {
       store.requireRoomForLoad();
     }
     var pulling = Stopwatch.createStarted();
     try (var slices = new StagedSlices(range, task.getAdditionsList(), parts)) {
       long pullMillis = pulling.elapsed().toMillis();
-      return workers.run(() -> build(range, slices, task, site)).setPullMillis(pullMillis).build();
+      return workers.run(() -> build(range, slices, task, stop)).setPullMillis(pullMillis).build();
     }
   }
 
   /** Staged files are in the node's store like the others, so that they are copied the same way. */
-  private TaskResult.Builder build(Range range, StagedSlices staged, BinTask task, Site site) {
-    site.ended().check();
+  private TaskResult.Builder build(
+      Range range, StagedSlices staged, BinTask task, Cancellation stop) {
+    stop.check();
     List<StoredFile> existing = store.open(range.getFilesList());
     List<StoredFile> kept = task.getPurge() ? List.of() : existing;
     MarksIndex marks = BinRange.open(kept).marks();
@@ -67,7 +68,7 @@ public final class BinBuilder {
       List<FileRef> files =
           task.getPurge()
               ? rebuild(existing, task.getIndex(), suffixes.newText())
-              : extend(existing, staged, suffixes.newText(), site);
+              : extend(existing, staged, suffixes.newText(), stop);
       var after = BinRange.open(Stream.concat(kept.stream(), store.open(files).stream()).toList());
       return result(suffixes.finish(after), _ -> List.of())
           .addAllFiles(files)
@@ -75,10 +76,10 @@ public final class BinBuilder {
     }
   }
 
-  TaskResult describe(DescribeTask task, Range range, Site site) {
+  TaskResult describe(DescribeTask task, Range range, Cancellation stop) {
     return workers.run(
         () -> {
-          site.ended().check();
+          stop.check();
           var whole = BinRange.open(store.open(range.getFilesList()));
           long rangeBytes = catalog.current().settings().getRangeBytes();
           return result(
@@ -113,11 +114,11 @@ public final class BinBuilder {
   }
 
   private List<FileRef> extend(
-      List<StoredFile> existing, StagedSlices staged, NewText newText, Site site) {
+      List<StoredFile> existing, StagedSlices staged, NewText newText, Cancellation stop) {
     try (var builder = new BinRangeBuilder(existing, store, newText)) {
       staged.forEachBin(
           (text, sample) -> {
-            site.ended().check();
+            stop.check();
             builder.add(sample, text);
           });
       List<FileRef> files = new ArrayList<>(builder.finish(staged.tracks()));

@@ -55,8 +55,9 @@ public final class BuildProgress {
 
   public static BuildStatus status(BuildReport report) {
     int done = report.getDone();
+    // Tasks run side by side, so the first few that end say nothing of the pace.
     Long left =
-        done == 0
+        done == 0 || done < report.getTotal() / 3
             ? null
             : Math.ceilDiv(report.getStepMillis() * (report.getTotal() - done) / done, 1000);
     return new BuildStatus(

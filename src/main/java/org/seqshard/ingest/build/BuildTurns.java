@@ -2,12 +2,12 @@ package org.seqshard.ingest.build;
 
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
@@ -116,16 +116,19 @@ public final class BuildTurns {
     }
   }
 
-  /** The node whose turn it is or is next, unless that or one that waits is this node. */
+  /**
+   * The node that will build next, or else the one that is building, unless that is this one.
+   * Changes that gather there are built together; on the builder they would queue behind it.
+   */
   public Optional<String> otherBuilder(CatalogState state) {
-    List<String> nodes = new ArrayList<>(state.head().getBuildQueueList());
-    state
-        .build()
-        .filter(BuildRecord::hasBuilder)
-        .ifPresent(b -> nodes.addFirst(b.getBuilder().getNode()));
-    return nodes.contains(catalog.self().getNode())
-        ? Optional.empty()
-        : nodes.stream().filter(node -> calls.outOfReachFor(node).isZero()).findFirst();
+    String self = catalog.self().getNode();
+    List<String> queue = state.head().getBuildQueueList();
+    Stream<String> builder =
+        state.build().filter(BuildRecord::hasBuilder).map(b -> b.getBuilder().getNode()).stream();
+    return Stream.concat(queue.stream(), builder)
+        .filter(node -> calls.outOfReachFor(node).isZero())
+        .findFirst()
+        .filter(node -> !node.equals(self));
   }
 
   private BuildRecord register() {

@@ -1,8 +1,10 @@
 package org.seqshard.ingest.build;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.table.PackedStages;
@@ -31,6 +33,11 @@ public record BuildWorker(
         site.tasks().put(order.getKey(), CompletableFuture.completedFuture(order.getKeep()));
         yield TaskResult.getDefaultInstance();
       }
+      case DROP -> {
+        Optional.ofNullable(site.stops().get(order.getKey()))
+            .ifPresent(stop -> stop.cancel(ErrorCode.UNAVAILABLE, "Another node was quicker."));
+        yield TaskResult.getDefaultInstance();
+      }
       case STEP_NOT_SET -> {
         fetchInputs(order);
         yield TaskResult.getDefaultInstance();
@@ -54,6 +61,11 @@ public record BuildWorker(
     if (!make.getStage().isEmpty()) {
       site.stages().computeIfAbsent(make.getStageKey(), _ -> PackedStages.unpack(make.getStage()));
     }
+    Cancellation stop =
+        site.stops()
+            .compute(
+                order.getKey(),
+                (_, old) -> old == null || old.isCancelled() ? new Cancellation() : old);
     fetchInputs(order);
     // On a thread of its own, so that it outlasts a call that is given up.
     CompletableFuture<TaskResult> task =
@@ -62,7 +74,7 @@ public record BuildWorker(
                 order.getKey(),
                 _ ->
                     CompletableFuture.supplyAsync(
-                        () -> make(make, site), Thread::startVirtualThread));
+                        () -> make(make, site, stop), Thread::startVirtualThread));
     try {
       TaskResult result = Calls.await(task);
       // Claims the files, which keeps clean-up off them, and finds any that were lost since.
@@ -78,16 +90,16 @@ public record BuildWorker(
     }
   }
 
-  private TaskResult make(Order.Make make, Site site) {
+  private TaskResult make(Order.Make make, Site site, Cancellation stop) {
     Stage stage = site.stages().get(make.getStageKey());
     if (stage == null) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE, self + " has started again during the build.");
     }
     return switch (stage.getTaskCase()) {
-      case BINS -> bins.run(stage.getBins(), make.getRange(), site);
-      case DESCRIBE -> bins.describe(stage.getDescribe(), make.getRange(), site);
-      case SUFFIXES -> suffixes.run(stage.getStagedList(), make.getRange(), site);
+      case BINS -> bins.run(stage.getBins(), make.getRange(), stop);
+      case DESCRIBE -> bins.describe(stage.getDescribe(), make.getRange(), stop);
+      case SUFFIXES -> suffixes.run(stage.getStagedList(), make.getRange(), site, stop);
       case TASK_NOT_SET -> throw new IllegalArgumentException("a stage without a task");
     };
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.seqshard.common.Cancellation;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.PendingFile;
 import org.seqshard.index.store.StoredFile;
@@ -28,7 +29,7 @@ public record SuffixBuilder(String self, FileStore store, Parts parts, Workers w
   private static final int COPY_STEP_BYTES = 1 << 20;
 
   /** Merges the range's share of the staged files into one run. */
-  TaskResult run(List<Staged> staged, Range range, Site site) {
+  TaskResult run(List<Staged> staged, Range range, Site site, Cancellation stop) {
     var pulling = Stopwatch.createStarted();
     List<StoredFile> inputs = new ArrayList<>();
     List<Parts.Want> wants = new ArrayList<>();
@@ -57,7 +58,7 @@ public record SuffixBuilder(String self, FileStore store, Parts parts, Workers w
       workers
           .run(
               () -> {
-                site.ended().check();
+                stop.check();
                 IntStream.range(0, wants.size())
                     .mapToObj(want -> pulled.of(want).getFirst())
                     .filter(slice -> slice.byteSize() > 0)

@@ -8,11 +8,11 @@ import org.seqshard.wire.RangeKind;
 
 /** How many bin ranges it takes to give every core its share of a build. */
 public final class BuildWidth {
-  /** With two, a fast core can take over work from a slow one. */
-  private static final int RANGES_A_THREAD = 2;
+  /** A stage ends with its slowest task, so they are short. See journal/build-table.md. */
+  private static final int RANGES_A_THREAD = 4;
 
   /** Every range adds to the cost of a scan and a repeat, so none is cut smaller than this. */
-  private static final long GENOME_BASES_A_RANGE = 4_000_000;
+  private static final long GENOME_BASES_A_RANGE = 2_000_000;
 
   private static final long BATCH_BASES_A_RANGE = 1_000_000_000;
 

@@ -38,6 +38,10 @@ final class Crew {
     return state.holder(node);
   }
 
+  Collection<Holder> usable() {
+    return usable.values();
+  }
+
   /** Whether this run of its node is the present one, and usable. */
   boolean isLive(Holder holder) {
     return holder.equals(usable.get(holder.getNode()));

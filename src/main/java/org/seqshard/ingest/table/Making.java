@@ -2,22 +2,24 @@ package org.seqshard.ingest.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.seqshard.cluster.net.Timing;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
@@ -29,23 +31,15 @@ import org.seqshard.wire.TaskResult;
  * Runs one stage's tasks. A task is in one of these states:
  *
  * <pre>
- * waiting   to running   when one of its range's nodes has a free thread
+ * waiting   to running   when a replica of its range has a free thread, or any node if it is long
  * running   to waiting   when its builder fails or goes down; a late answer still counts
- *           to running   on another node too, if it takes far longer than the others
- *           to made      at the first answer
+ *           to running   on another node too, if it is late or its builder is slow
+ *           to made      at the first answer; the other tries are dropped
  * made      to waiting   when its builder goes down, or no other node can fetch from it
  *           to kept      once two nodes have its files
  * </pre>
  */
 final class Making {
-  /** Soon, since a second try only ever goes to a node that would otherwise be idle. */
-  private static final double LATE_TIMES_MEAN = 1.5;
-
-  /**
-   * A task that pulls from a node as it pauses waits until that is found silent, as would a second.
-   */
-  private static final Duration SLACK = Duration.ofNanos(Timing.SILENT + Timing.LONGEST_QUIET);
-
   private final World world;
   private final Lanes lanes;
   private final Copying copying;
@@ -58,15 +52,19 @@ final class Making {
   /** These have the stage, which can be hundreds of kilobytes, so their orders only name it. */
   private final Set<Holder> told = new HashSet<>();
 
-  private long timedTasks;
-  private long timedNanos;
+  /** These get no more tasks than their own ranges have. */
+  private final Set<Holder> failedNodes = new HashSet<>();
+
+  private final Pace pace = new Pace();
 
   private static final class Task {
     final Row row;
     final long key;
     final Output before;
-    final Set<Holder> running = new HashSet<>();
+    final long bytes;
+    final Set<Holder> running = new LinkedHashSet<>();
     final Set<Holder> failed = new HashSet<>();
+    final Set<Holder> dropped = new HashSet<>();
     long startedNanos;
     @Nullable TaskResult result;
     @Nullable Holder builder;
@@ -77,6 +75,8 @@ final class Making {
       this.row = row;
       this.key = key;
       this.before = row.output;
+      this.bytes =
+          Ranges.bytes(row.range) + before.files.stream().mapToLong(FileRef::getBytes).sum();
     }
   }
 
@@ -104,24 +104,26 @@ final class Making {
   /** Sends the orders that are due, and returns how many tasks are kept. */
   int step(Crew crew) {
     List<Task> waiting = new ArrayList<>();
-    List<Task> late = new ArrayList<>();
+    List<Task> running = new ArrayList<>();
     for (Task task : tasks.values()) {
       if (task.result != null && !task.kept) {
         keep(task, crew);
       }
       if (task.result == null && task.running.stream().noneMatch(crew::isLive)) {
         waiting.add(task);
-      } else if (task.result == null && isLate(task)) {
-        late.add(task);
+      } else if (task.result == null) {
+        running.add(task);
       }
     }
+    // The largest first, so that the stage does not end with one of them.
+    waiting.sort(Comparator.comparingLong(task -> -task.bytes));
     waiting.removeIf(task -> start(task, crew, 0));
-    // One more for each node hides its pulls. Near the end it would tie tasks to slow nodes,
-    // which only pays in a shuffle, whose tasks mostly wait.
-    if (shuffles || waiting.size() > crew.threads()) {
-      waiting.forEach(task -> start(task, crew, 1));
+    // One more for each node hides its calls, but would tie a long task to a slow node.
+    if (shuffles || pace.isBrief()) {
+      waiting.removeIf(task -> start(task, crew, 1));
     }
-    late.forEach(task -> start(task, crew, 0));
+    running.removeIf(task -> isLate(task) && start(task, crew, 0));
+    employIdleNodes(Iterables.concat(waiting, running), crew);
     return (int) tasks.values().stream().filter(task -> task.kept).count();
   }
 
@@ -148,10 +150,42 @@ final class Making {
   }
 
   private boolean isLate(Task task) {
-    // Each further try waits longer, or all idle replicas would end up at the one large task.
-    return timedTasks > 0
-        && world.nanos() - task.startedNanos
-            > task.running.size() * (LATE_TIMES_MEAN * timedNanos / timedTasks + SLACK.toNanos());
+    return pace.isLate(world.nanos() - task.startedNanos, task.running.size());
+  }
+
+  /** Nodes whose own ranges are done take long tasks from others, the fastest first. */
+  private void employIdleNodes(Iterable<Task> open, Crew crew) {
+    if (!pace.isWorthFetching(0)) {
+      return;
+    }
+    List<Holder> idle = new ArrayList<>(crew.usable());
+    idle.removeIf(
+        node ->
+            !hasRoom(node, crew, 0)
+                || !crew.placement.mayHold(node.getNode())
+                || copying.isStuck(node)
+                || failedNodes.contains(node));
+    idle.sort(Comparator.comparingDouble(pace::nanosOf).thenComparing(Holder::getNode));
+    for (Task task : open) {
+      if (idle.isEmpty()) {
+        return;
+      }
+      Holder node = idle.getFirst();
+      long nanos = world.nanos() - task.startedNanos;
+      boolean gains =
+          task.running.stream().noneMatch(crew::isLive)
+              || isLate(task)
+              || (task.running.size() == 1
+                  && pace.wouldOvertake(node, task.running.iterator().next(), nanos));
+      if (gains && mayTry(task, node) && pace.isWorthFetching(shuffles ? 0 : task.bytes)) {
+        send(task, node, crew, true);
+        idle.removeIf(taker -> taker.equals(node) && !hasRoom(node, crew, 0));
+      }
+    }
+  }
+
+  private boolean hasRoom(Holder node, Crew crew, int extraOrders) {
+    return lanes.open(node) < crew.threads(node.getNode()) + extraOrders;
   }
 
   private boolean start(Task task, Crew crew, int extraOrders) {
@@ -163,7 +197,7 @@ final class Making {
     }
     Optional<Holder> builder =
         builders(task, crew).stream()
-            .filter(node -> lanes.open(node) < crew.threads(node.getNode()) + extraOrders)
+            .filter(node -> hasRoom(node, crew, extraOrders))
             .min(
                 Comparator.<Holder, Boolean>comparing(copying::isStuck)
                     .thenComparingDouble(
@@ -224,15 +258,26 @@ final class Making {
           task.running.remove(node);
           if (task.result == null) {
             made(task, node, result);
-            timedTasks += timed ? 1 : 0;
-            timedNanos += timed ? world.nanos() - started : 0;
+            if (timed) {
+              pace.note(node, world.nanos() - started);
+            }
+            task.running.forEach(loser -> drop(task, loser));
           }
         },
         failure -> {
           task.running.remove(node);
-          task.failed.add(node);
-          task.failure = failure;
+          if (!task.dropped.remove(node)) {
+            failedNodes.add(node);
+            task.failed.add(node);
+            task.failure = failure;
+          }
         });
+  }
+
+  /** Frees the node's thread. If the order is lost, the task only runs to its end. */
+  private void drop(Task task, Holder node) {
+    task.dropped.add(node);
+    lanes.send(node, Order.newBuilder().setKey(task.key).setDrop(true), 0, _ -> {}, _ -> {});
   }
 
   private static void made(Task task, Holder node, TaskResult result) {

@@ -38,9 +38,9 @@ final class Row {
     var nodes =
         new LinkedHashSet<>(output.files.isEmpty() ? crew.replicas(range) : List.<Holder>of());
     nodes.addAll(output.holders);
-    return nodes.stream()
-        .filter(node -> whole || now.getReplicasList().contains(node.getNode()))
-        .toList();
+    List<Holder> replicas =
+        nodes.stream().filter(node -> now.getReplicasList().contains(node.getNode())).toList();
+    return whole && crew.live(replicas).size() < crew.minCopies() ? List.copyOf(nodes) : replicas;
   }
 
   /** The holders that have the range's present files too, replicas or not. */

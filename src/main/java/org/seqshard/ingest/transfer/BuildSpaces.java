@@ -25,10 +25,10 @@ public final class BuildSpaces {
   private final Path scratch;
   private final Map<Long, Site> byWork = new HashMap<>();
 
-  /** The stages and tasks are by their keys. */
+  /** The stages, the tasks and the means to stop each are by their keys. */
   public record Site(
       Workspace workspace,
-      Cancellation ended,
+      Map<Long, Cancellation> stops,
       Map<Long, Stage> stages,
       Map<Long, CompletableFuture<TaskResult>> tasks) {
     public FileStore store() {
@@ -52,7 +52,7 @@ public final class BuildSpaces {
           _ ->
               new Site(
                   Workspace.within(scratch),
-                  new Cancellation(),
+                  new ConcurrentHashMap<>(),
                   new ConcurrentHashMap<>(),
                   new ConcurrentHashMap<>()));
     }
@@ -67,11 +67,11 @@ public final class BuildSpaces {
     byWork.forEach(
         (work, site) -> {
           if (!isRegistered(work, state)) {
-            site.ended().cancel(ErrorCode.UNAVAILABLE, ENDED);
+            site.stops().values().forEach(stop -> stop.cancel(ErrorCode.UNAVAILABLE, ENDED));
             site.workspace().close();
           }
         });
-    byWork.values().removeIf(site -> site.ended().isCancelled());
+    byWork.keySet().removeIf(work -> !isRegistered(work, state));
   }
 
   private static boolean isRegistered(long work, CatalogState state) {

@@ -132,6 +132,27 @@ class BuildTest {
     assertTrue(ratio <= 1.5, "seed %d took %.2f times as long".formatted(seed, ratio));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void slowNodesDoNotSetThePace(long seed) {
+    int nodes = 45;
+    long nanosANode = 60 * SECOND;
+    int ranges =
+        BuildWidth.binRanges(new SimulatedBuilds(seed, nodes, 0).catalog.state(), HUMAN_BASES, 0);
+    var cluster = new SimulatedBuilds(seed, nodes, nanosANode * nodes / ranges);
+    double speed = 0;
+    for (SimulatedBuilder node : cluster.nodes.values()) {
+      node.machine.slowDown(cluster.simulation.random().nextDouble(1, 3));
+      speed += 1 / node.machine.slowness();
+    }
+
+    cluster.load(HUMAN_BASES);
+
+    assertSound(cluster, Set.of(), "seed " + seed);
+    double ratio = cluster.binsEndedNanos / (nanosANode * nodes / speed);
+    assertTrue(ratio < 1.3, "seed %d took %.2f times the ideal".formatted(seed, ratio));
+  }
+
   @Test
   void seedReplaysABuild() {
     List<Long> traces = new ArrayList<>();

@@ -12,9 +12,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.simulation.Machine;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.FileKind;
@@ -57,6 +60,14 @@ final class SimulatedBuilder {
   }
 
   CompletableFuture<TaskResult> obey(Order order) {
+    if (order.hasDrop()) {
+      Optional.ofNullable(tasks.get(order.getKey()))
+          .ifPresent(
+              task ->
+                  task.completeExceptionally(
+                      new SeqshardException(ErrorCode.UNAVAILABLE, "dropped")));
+      return completedFuture(TaskResult.getDefaultInstance());
+    }
     if (order.hasSpread()) {
       return spread(order.getSpread());
     }
@@ -77,10 +88,10 @@ final class SimulatedBuilder {
 
   private CompletableFuture<TaskResult> makeOnce(Order order) {
     tasks.values().removeIf(CompletableFuture::isCompletedExceptionally);
-    return tasks.computeIfAbsent(order.getKey(), _ -> make(order.getMake()));
+    return tasks.computeIfAbsent(order.getKey(), _ -> make(order.getKey(), order.getMake()));
   }
 
-  private CompletableFuture<TaskResult> make(Order.Make make) {
+  private CompletableFuture<TaskResult> make(long key, Order.Make make) {
     Stage stage = stages.get(make.getStageKey());
     if (stage == null) {
       return SimulatedBuilds.failure("no stage");
@@ -125,7 +136,7 @@ final class SimulatedBuilder {
     }
     long nanos = cpuNanos;
     return all(pulls)
-        .thenCompose(_ -> compute(nanos))
+        .thenCompose(_ -> compute(key, nanos))
         .thenCompose(
             _ ->
                 write(
@@ -211,10 +222,20 @@ final class SimulatedBuilder {
         : after(diskStallsUntil - cluster.simulation.now()).thenRun(() -> files.addAll(made));
   }
 
-  private CompletableFuture<Void> compute(long nanos) {
+  /** Looks every 100 ms whether the task has been dropped. */
+  private CompletableFuture<Void> compute(long key, long nanos) {
     var done = new CompletableFuture<Void>();
-    machine.compute(nanos, () -> done.complete(null));
+    machine.after(0, () -> goOn(key, nanos, done));
     return done;
+  }
+
+  private void goOn(long key, long nanos, CompletableFuture<Void> done) {
+    long step = Math.min(nanos, 100 * MILLI);
+    if (nanos == 0) {
+      done.complete(null);
+    } else if (tasks.containsKey(key) && !tasks.get(key).isDone()) {
+      machine.compute(step, () -> goOn(key, nanos - step, done));
+    }
   }
 
   private CompletableFuture<Void> after(long nanos) {

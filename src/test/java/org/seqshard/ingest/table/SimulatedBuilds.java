@@ -65,6 +65,8 @@ final class SimulatedBuilds {
   /** Called with the node, before each order is sent. */
   Consumer<String> beforeOrder = _ -> {};
 
+  long binsEndedNanos;
+
   private final Set<Set<String>> cutLinks = new HashSet<>();
   private final Map<String, Long> silentSince = new HashMap<>();
   private String coordinator;
@@ -310,6 +312,8 @@ final class SimulatedBuilds {
     }
 
     @Override
-    public void report(String step, int done, int total) {}
+    public void report(String step, int done, int total) {
+      binsEndedNanos = step.equals("bins") ? simulation.now() : binsEndedNanos;
+    }
   }
 }
