@@ -96,8 +96,11 @@ for round; do
   case $round in
     calm) ;;
     faults) break_nodes & ;;
-    *) client bench "${cohort[@]}" --rate "$round" --warm-up 10 --seconds "${BENCH_SECONDS:-40}" --check 1 |
-      grep -iE '^all|wrong|refused|a second' & ;;
+    *)
+      client bench "${cohort[@]}" --rate "$round" --warm-up 10 --seconds "${BENCH_SECONDS:-40}" --check 1 2>&1 |
+        grep -E '^all|wrong' &
+      sleep 15
+      ;;
   esac
   load "$round" "$senders" $((3 * batch))
   rm "$work/loading"

@@ -30,7 +30,11 @@ public record BuildWorker(
       case SPREAD -> TaskResult.newBuilder().setSpread(copy.spread(order.getSpread())).build();
       case KEEP -> {
         fetchInputs(order);
-        site.tasks().put(order.getKey(), CompletableFuture.completedFuture(order.getKeep()));
+        order
+            .getKeep()
+            .getResultsMap()
+            .forEach(
+                (key, result) -> site.tasks().put(key, CompletableFuture.completedFuture(result)));
         yield TaskResult.getDefaultInstance();
       }
       case DROP -> {

@@ -85,6 +85,12 @@ public final class Build {
     var making = new Making(world, builders, copying, stage, keys, recalled);
     for (int kept; (kept = making.step(crew)) < keys.size(); await()) {
       world.report(step, kept, keys.size());
+      for (Row row : rows.values()) {
+        // A keeper that has failed is replaced, or two faults minutes apart would lose the task.
+        if (!copied.contains(row) && !making.isWorkingOn(row)) {
+          var _ = copying.keep(row, crew);
+        }
+      }
       copy(row -> !making.isWorkingOn(row));
     }
     copied.clear();

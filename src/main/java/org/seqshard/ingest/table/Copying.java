@@ -91,7 +91,8 @@ final class Copying {
         .filter(node -> keeps.open(node) < ORDERS_A_NODE)
         .ifPresent(
             node -> {
-              var order = Order.newBuilder().setKey(output.key).setKeep(output.result);
+              var order =
+                  Order.newBuilder().setKeep(Order.Keep.newBuilder().putAllResults(output.results));
               order.setInputs(fetch(output.all(), crew.live(output.keepers)));
               copy(keeps, node, order, output, () -> output.keepers.add(node));
             });

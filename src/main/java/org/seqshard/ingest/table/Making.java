@@ -266,7 +266,8 @@ final class Making {
         },
         failure -> {
           task.running.remove(node);
-          if (!task.dropped.remove(node)) {
+          // One that was only paused may be given the task again, and will then have it ready.
+          if (!task.dropped.remove(node) && world.downFor(node.getNode()).isZero()) {
             failedNodes.add(node);
             task.failed.add(node);
             task.failure = failure;
@@ -283,7 +284,7 @@ final class Making {
   private static void made(Task task, Holder node, TaskResult result) {
     task.result = result;
     task.builder = node;
-    if (task.before.key == 0 || result.getFilesCount() + result.getStagedCount() > 0) {
+    if (task.before.results.isEmpty() || result.getFilesCount() + result.getStagedCount() > 0) {
       task.row.output = new Output(task.before, task.key, result, node);
     }
   }

@@ -16,17 +16,16 @@ import org.seqshard.wire.TaskResult;
 
 /** What the stages so far have made for one range, and where that is. */
 final class Output {
-  /** Of the task that made the last of it; 0 before the first. */
-  final long key;
+  /** By the keys of their tasks. */
+  final Map<Long, TaskResult> results = new LinkedHashMap<>();
 
-  final TaskResult result;
   final List<FileRef> files;
   final List<FileRef> staged;
 
   /** These have the files, synced and claimed. */
   final Set<Holder> holders = new LinkedHashSet<>();
 
-  /** These holders have the staged files too, and will hand the result to a later coordinator. */
+  /** These holders have the staged files too, and will hand the results to a later coordinator. */
   final Set<Holder> keepers = new LinkedHashSet<>();
 
   /** The holders that have fetched the range's own files too, with the fingerprint of those. */
@@ -47,16 +46,14 @@ final class Output {
 
   /** Nothing yet. */
   Output() {
-    this.key = 0;
-    this.result = TaskResult.getDefaultInstance();
     this.files = List.of();
     this.staged = List.of();
   }
 
   /** The builder has all that came before, which was its input. */
   Output(Output before, long key, TaskResult result, Holder builder) {
-    this.key = key;
-    this.result = result;
+    results.putAll(before.results);
+    results.put(key, result);
     this.files = Stream.concat(before.files.stream(), result.getFilesList().stream()).toList();
     this.staged = Stream.concat(before.staged.stream(), result.getStagedList().stream()).toList();
     holders.add(builder);

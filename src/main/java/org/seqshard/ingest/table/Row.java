@@ -26,7 +26,7 @@ final class Row {
   /** The range as the next task is to see it. A suffix run is made without the earlier ones. */
   Range input(Crew crew, Output made) {
     var input = crew.now(range).toBuilder();
-    if (range.getKind() == RangeKind.SUFFIX_RANGE || (whole && made.key != 0)) {
+    if (range.getKind() == RangeKind.SUFFIX_RANGE || (whole && !made.results.isEmpty())) {
       input.clearFiles();
     }
     return input.addAllFiles(made.files).build();

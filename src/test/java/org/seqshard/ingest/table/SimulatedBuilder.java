@@ -78,7 +78,10 @@ final class SimulatedBuilder {
         .thenCompose(
             _ -> {
               if (order.hasKeep()) {
-                tasks.put(order.getKey(), completedFuture(order.getKeep()));
+                order
+                    .getKeep()
+                    .getResultsMap()
+                    .forEach((key, result) -> tasks.put(key, completedFuture(result)));
               }
               return order.hasMake()
                   ? makeOnce(order)
