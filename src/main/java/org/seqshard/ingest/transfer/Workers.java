@@ -1,5 +1,7 @@
 package org.seqshard.ingest.transfer;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -16,6 +18,8 @@ import org.seqshard.common.SeqshardException;
  * are platform threads, since a busy virtual thread would hold up every request on its carrier.
  */
 public final class Workers implements AutoCloseable {
+  private static final Duration STOPS_WITHIN = Duration.ofSeconds(1);
+
   private final ExecutorService threads;
 
   public Workers(String name, int count) {
@@ -62,5 +66,7 @@ public final class Workers implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdownNow().forEach(waiting -> ((Future<?>) waiting).cancel(false));
+    // Whoever closes a node may delete its folder next.
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, STOPS_WITHIN);
   }
 }
