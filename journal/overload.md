@@ -29,6 +29,8 @@ In the simulation, with 100 nodes to a copy:
 
 The first row had 400 nodes and the others 200. More is answered than at the peak because repeats, which are most of the work, are refused first: 88% of them, against 4% of the rest. That is the price.
 
+The first rule for many users at once counted everything in the lane. The fault harness's flood then gave another user six 429s, from the backlog that the flooder had built before the queue counted as standing. Each user now counts only up to a limit, and whoever is not sending most of the requests is spared.
+
 ## A queue that admission could not see
 
 A node that holds all that a query needs answers it without ever waiting. The queue then forms for the carriers of the virtual threads, and the lane is never full. So the window also narrows while threads wait for a carrier, which moves them into the lane. One node on one core of a crowded machine, 1,000 connections, one run each:

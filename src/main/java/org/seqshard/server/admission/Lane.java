@@ -37,6 +37,7 @@ public final class Lane {
   private final Window window;
   private final LongSupplier clock;
   private final Map<String, Share> shares = new HashMap<>();
+  private final Majority askers = new Majority();
   private int running;
   private int waiting;
   private int usersWaiting;
@@ -107,6 +108,10 @@ public final class Lane {
     final Deque<Place> queue = new ArrayDeque<>();
     int running;
     long lastTurn;
+
+    int held() {
+      return running + queue.size();
+    }
   }
 
   Lane(Size size, Control control, LongSupplier nanoClock) {
@@ -127,10 +132,11 @@ public final class Lane {
   synchronized Place ask(String user) {
     long now = clock.getAsLong();
     var place = new Place(user, now);
+    askers.add(user);
     Share share = shares.computeIfAbsent(user, _ -> new Share());
     if (waiting == 0 && running < window.places(now) && share.running < size.placesPerUser) {
       give(share, place, now);
-    } else if (isBacklogged(share, now) || isOverloaded(share, now)) {
+    } else if (isBacklogged(share, now) || isOverloaded(user, share, now)) {
       place.given.complete(false);
     } else {
       queueSinceNanos = waiting == 0 ? now : queueSinceNanos;
@@ -154,7 +160,7 @@ public final class Lane {
         && running + waiting >= size.placesPerUser;
   }
 
-  private boolean isOverloaded(Share share, long now) {
+  private boolean isOverloaded(String user, Share share, long now) {
     boolean stands =
         window.isSwamped(now)
             || now - refusedNanos < STANDING_NANOS
@@ -165,13 +171,17 @@ public final class Lane {
     long turnNanos = meanHeldNanos / Math.max(1, running);
     int alwaysTaken = control.alwaysTaken.getAsInt();
     long limit = control.standingWait.toNanos();
-    boolean byUser =
-        share.running + share.queue.size() >= alwaysTaken
-            && (share.queue.size() + 1) * turnNanos * Math.max(1, usersWaiting) > limit;
-    boolean byAll =
-        (running + waiting) / CROWD >= alwaysTaken && (waiting + 1) * turnNanos > CROWD * limit;
-    refusedNanos = byUser || byAll ? now : refusedNanos;
-    return byUser || byAll;
+    long waitNanos = (share.queue.size() + 1) * turnNanos * Math.max(1, usersWaiting);
+    boolean refused =
+        (waitNanos > limit && share.held() >= alwaysTaken && !askers.isAnotherThan(user))
+            || (waitNanos > CROWD * limit && heldUpTo(alwaysTaken) >= CROWD * alwaysTaken);
+    refusedNanos = refused ? now : refusedNanos;
+    return refused;
+  }
+
+  /** Counts only so many requests of each user, so that one's backlog refuses nobody else. */
+  private int heldUpTo(int most) {
+    return shares.values().stream().mapToInt(share -> Math.min(most, share.held())).sum();
   }
 
   private synchronized void remove(Place place, long queuedNanos) {

@@ -128,9 +128,19 @@ class LaneTest {
 
     now += 2 * SECOND;
     assertTrue(isRefused(lane.ask("greedy")));
+    assertTrue(ask(lane, "modest", 20).stream().noneMatch(LaneTest::isRefused));
     greedy.subList(65, 200).forEach(place -> place.leave(0));
     assertTrue(isRefused(lane.ask("greedy")));
-    assertFalse(isRefused(lane.ask("modest")));
+  }
+
+  @Test
+  void crowdOfUsersWithOneQueryEachIsRefusedToo() {
+    var lane = controlled();
+    var crowd = IntStream.range(0, 200).mapToObj(user -> lane.ask("user" + user)).toList();
+    now += 3 * SECOND;
+    crowd.subList(0, 32).forEach(place -> place.leave(0));
+
+    assertTrue(isRefused(lane.ask("one more")));
   }
 
   @Test
