@@ -101,3 +101,5 @@ One 3 Gb genome leaves 1.30 million landmarks in a table that holds 3 million. T
 But each node that takes its first upload fetches all of them, 16 MB in and out. By arithmetic, 320 nodes would keep one keeper's link busy for two minutes, each would give up after 10 s, and their genomes would be cut by their own anchors. Keepers by hash would spread that, but two first genomes could then decide neighbouring landmarks differently, and leave small bins for good.
 
 So the nodes ask up a tree, with eight children each, and one call at a time goes up from a node. The top three form a line, since a keeper's heir used to know only what it had happened to ask. A node now sends only the landmarks of new text, where one new stretch used to send 65,536. A parent is given up on when it is silent, not when it is slow. The tree has run on 100 machines; we did not count the families that resulted.
+
+**Satellites are still cut badly.** They have few landmarks, so their pieces join families by their lowest 32-mer and spill by count, and one place falls to different families in different samples. A satellite's text was stored 3.6 times over at 160 samples, and still growing. Numbering the pieces from the nearest run of landmarks might cure that; it has not been tried.

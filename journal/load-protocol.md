@@ -6,7 +6,7 @@ A batch must become one version or none, on two synced copies, while any node ma
 
 ## Uploads stay where they arrive
 
-The first design pushed bins to their ranges during the upload. Then every upload depends on every node, a split during a long upload moves its targets, and a refused batch leaves debris everywhere. Instead a node keeps each upload as one file sorted by family, and builders pull byte slices of it once the build is registered and the ranges are fixed. The price is that an upload has one copy. If its node dies the client, which still has the file, sends it again.
+The first design pushed bins to their ranges during the upload. Then every upload depends on every node, a split during a long upload moves its targets, and a refused batch leaves debris everywhere. Instead a node keeps each upload as one file sorted by family, and builders pull byte slices of it once the build is registered and the ranges are fixed. The price was that an upload had one copy, and the client sent it again if its node died. It now has [two](sending-genomes.md#second-copies-and-resuming).
 
 A receipt holds the upload's digests, not just an id. So any node can answer "this was committed in version 7" after the node that held the upload has died.
 
