@@ -28,14 +28,24 @@ A track's section has the entries of the cells that its marks call touched. 1,00
 
 | MB | `plain` | `variant` | at full size, both, GB |
 | --- | --- | --- | --- |
-| whole text | 377 | 76 | 41 to 44 |
-| genes | 156 | 32 | 17 |
-| promoters | 9.7 | 3.4 | 1.0 to 1.2 |
+| whole text | 377 | 76 | 41 to 47 |
+| genes | 156 | 32 | 17 to 20 |
+| promoters | 9.7 | 3.4 | 1.0 to 1.3 |
 | the release's one array | 565 | | |
 
 The promoters fit on every gateway, so their censuses seek with no call. Peaks differ in each sample and together touch nearly everything, so they get no section. That cannot be told from any one sample's regions. The bin ranges report what is touched after they have built, and new sections are made in a stage of their own.
 
 **Versions.** We looked for a rule that removes entries when a track is replaced, and needed none. An entry too many is only a candidate that its bin rejects. So sections only grow, and two steps keep them whole: a build adds its new windows in cells that were touched before, and then all windows of the cells that it touched first. A merge of marks may clear a cell; touching it again repeats some entries. Planting a fault in either step fails `SectionsTest`.
+
+**Satellites nearly undid it.** With 200 genomes of 3 Gb the promoters' `variant` section was 527 MB, a quarter of all variant entries, and grew by 1.2 MB a sample. The tiler followed wrong copies of an array, so each sample made new edits there, and a promoter in one copy touched the others. We weighed leaving such families out of track sections, but no small table at the gateway could then prove that a motif is absent from them. The tiler was fixed instead. On one chromosome of 130 Mb, whose satellite is as long as at full size:
+
+| samples | promoters' `plain`, MB | their `variant` | its share of all variant entries |
+| --- | --- | --- | --- |
+| 200 | 21.0 | 1.7 | 2.3% |
+| 400 | 22.0 | 2.6 | 2.3% |
+| 800 | 23.4 | 3.9 | 2.3% |
+
+Carried on by doublings, that is 1.1 GB at full size. It was not measured again at 3 Gb.
 
 The first plan put a section's number in the top bits of the keys, so that the catalog would not change. Ranges could then straddle sections, and placement could not have told them apart.
 
@@ -105,7 +115,7 @@ The 418 SARS-CoV-2 genomes turned deep and went from 0.4 to 0.6 MB. So a diction
 
 ## What was missed
 
-- **A census in genes still calls about 22 nodes at full size**, by a simulation of the placement. Its 40 seeds have unrelated prefixes, so it calls nearly every node that the 17 GB lie on. Only fewer bytes, or nodes that hold nothing else, would help: 13 calls.
+- **A census in genes still calls about 22 nodes at full size**, by a simulation of the placement. Its 40 seeds have unrelated prefixes, so it calls nearly every node that the genes' sections lie on. Only fewer bytes, or nodes that hold nothing else, would help: 13 calls.
 - **Listing 10,000 single-copy motifs in 64 samples costs what it did**: 58 to 70 µs a motif against the release's 44 to 68, where 0.7 of it was the target. Before the new seeds the seek was 41% of that, with no hot spot. Stride 2 would halve the seek, for two thirds more bytes.
 - **An entry is still 11 bytes**, and takes about 260 ns to sort and 100 to cut. Pointers that count on through the families would save 4 to 7 bits. Between 4 and 8% of the `variant` entries are exact repeats.
 
