@@ -18,6 +18,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [page-advice](page-advice.md) | `MADV_RANDOM` with files larger than memory |
 | [motif-batches](motif-batches.md) | batches of motifs, and checks in the seek |
 | [marks](marks.md) | region tests without positions |
+| [exact-marks](exact-marks.md) | tracks that differ in every sample |
 | [counting](counting.md) | from candidates to counts and rows |
 | [checks-on-read](checks-on-read.md) | noticing damage to a mapped file |
 
@@ -27,6 +28,8 @@ One entry for each design decision: the problem, the options tried and their num
 | --- | --- |
 | [interval-index](interval-index.md) | the index and its joins |
 | [halo](halo.md) | regions beyond a bin's reach |
+| [region-bytes](region-bytes.md) | packing regions, labels and lower case |
+| [shard-memory](shard-memory.md) | the heap that reads may take |
 | [labels](labels.md) | finding the ranges of a name or a window |
 | [absent-names](absent-names.md) | a track that a sample lacks, and a chrom that none has |
 | [analyst-features](analyst-features.md) | each feature timed and checked |

@@ -89,6 +89,14 @@ At under 100 queries a second, the code around the index takes minutes to be com
 
 35 million leaves 8.2 ms for everything, so both halves must shrink. For the index, the next design is to store the k-th region of every list as one column, so that a pair of columns is compared for all samples in vector registers. Trying pairs is now 37% of it, and unpacking 19%.
 
+### With shared bins
+
+[The present layout](region-bytes.md) lets two tracks share their table of bins, so a join unpacks it once and pairs lists by number. Its paged columns give that gain back: the index alone took 5.7 ms against the release's 6.5, the best of 100 runs on a crowded machine.
+
+Taking the k-th region of every short list in one pass, and trying it with all the other side's regions in one flat loop (aabd74c), has no branch to miss. It gained 7% on genes with peaks and lost 40% on peaks with peaks, and was taken out. Three kernels now lie within a tenth of each other, so branches are not the cost.
+
+End to end, at a load of 55 to 100, `bench peers --only join` gave 11.9 million intervals a CPU second, 8.4 times bedtools, beside 14.7 and 9.3 for the release. The target of 35 is **missed**. Of the nodes' time the index was 53%, the compilers 16%, and the rest mostly HTTP and the network. Within the index, trying pairs was 43%, unpacking 19% and opening blocks 19%. Even an index that cost nothing would not have reached the target on that machine.
+
 ## Joins that no bin can do
 
 Far joins, hits with hits and `nearest` for the pairs of a join sort one side onto the gateway's disk. The index is that of [SuperIntervals](https://github.com/kcleal/superintervals): each entry links to an earlier one that ends later. It is written in one pass, which suits a file, where an augmented tree needs a second. The samples, chroms and span of the kept side then confine the scan of the other.

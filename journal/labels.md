@@ -31,3 +31,5 @@ The look-up adds a round trip to one range for each label. The ranges scanned no
 Bytes were guessed wrong. We expected 20 kB a sample. At 200 genomes, region files grew from 141 to 229 kB a sample, which is 0.0018 bytes a base; that includes the [nearest regions' names](halo.md), wider headers and checksums, which were not measured apart. The guess assumed that samples share their names. A peak caller numbers each sample's peaks afresh, as `synth` does, so those entries share nothing. Staging a sample's 5,500 regions took 27 ms against 16, and building 17 as before.
 
 For the same reason, a track with over 131,072 regions in a sample has no labels for names. Its lists would each fill a block, and by our estimate triple a track of variants. A search for a variant's id thus still asks every range.
+
+That limit went when [each entry was stored once](region-bytes.md#labels).

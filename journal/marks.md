@@ -1,5 +1,7 @@
 # Marks: deciding region tests without positions
 
+This is the design of release 0.1.0; [exact marks](exact-marks.md) replaced it.
+
 Figures are CPU time of one thread on a shared machine, from `experiments/span-layouts/TextBench.java`.
 
 ## Problem

@@ -80,7 +80,7 @@ try:
         print(f"{kind:16}{sizes[0][kind]:12,}{sizes[1][kind]:12,} bytes")
     for name, sql in QUERIES.items():
         assert nodes[0].ask(sql) == nodes[1].ask(sql), name
-        rounds = [[node.millis(sql) for node in nodes] for _ in range(int(os.environ.get("ROUNDS", 8)))]
+        rounds = [[node.millis(sql) for node in nodes] for _ in range(8)]
         print(f"{name:16}" + "".join(f"{min(each):12.2f}" for each in zip(*rounds)) + " CPU ms")
 finally:
     for node in nodes:
