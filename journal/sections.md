@@ -115,7 +115,7 @@ The 418 SARS-CoV-2 genomes turned deep and went from 0.4 to 0.6 MB. So a diction
 
 ## What was missed
 
-- **A census in genes still calls about 22 nodes at full size**, by a simulation of the placement. Its 40 seeds have unrelated prefixes, so it calls nearly every node that the genes' sections lie on. Only fewer bytes, or nodes that hold nothing else, would help: 13 calls.
+- **A census in genes still calls about 30 nodes at full size**, by a simulation of the placement. Its 40 seeds have unrelated prefixes, so it calls nearly every node that the genes' sections lie on. Only fewer bytes, or nodes that hold nothing else, would help: 13 calls.
 - **Listing 10,000 single-copy motifs in 64 samples costs what it did**: 58 to 70 µs a motif against the release's 44 to 68, where 0.7 of it was the target. Before the new seeds the seek was 41% of that, with no hot spot. Stride 2 would halve the seek, for two thirds more bytes.
 - **An entry is still 11 bytes**, and takes about 260 ns to sort and 100 to cut. Pointers that count on through the families would save 4 to 7 bits. Between 4 and 8% of the `variant` entries are exact repeats.
 
