@@ -34,11 +34,13 @@ Groups could only be halved. They are now joined too, in pairs of neighbours, wh
 | | groups | nodes that one query calls |
 | --- | --- | --- |
 | promoters | 1, on every node | none |
-| genes, at an eighth of the cache a group | 64 or more | 30 or more (computed for 40 look-ups) |
-| genes, at 65% of the cache that promoters leave (kept) | 29 | 22 (computed) |
+| genes, at an eighth of the cache a group (kept) | 64 or more | 30 or more (computed for 40 look-ups) |
+| genes, at 65% of the cache that promoters leave (`375c3ef`) | 29 | 22 (computed) |
 | bins, a single copy | 800, six a node | 1 |
 | bins, a repeat | | 134; the least possible is 133 |
 
-The fullest node has 3.1 GB. The ranges and nodes take 80 kB of the catalog before their files' names, and the leader plans in 15 ms. A cluster that began with 32 ranges of bins and grew by splits has worse copysets: a repeat calls 154 to 187 nodes.
+The larger groups were taken out again. They put up to 1 GB of hot pages on each node, not 0.3, and a run with 200 genomes of 3 Gb on 100 machines already had 200 to 600 major faults a second on each. The two were not compared under traffic.
 
-That makes about 10 calls for the mean census: 1 for its bins, 4.4 for seeks in genes and 4.4 for repeats. Nodes that held genes' suffixes and no bins would bring the second figure to 1.6, with 48 of the 400. That was not built.
+The fullest node has about 3 GB. The ranges and nodes take 80 kB of the catalog before their files' names, and the leader plans in 15 ms. A cluster that began with 32 ranges of bins and grew by splits has worse copysets: a repeat calls 154 to 187 nodes.
+
+That makes about 11 calls for the mean census: 1 for its bins, 6 for seeks in genes and 4.4 for repeats. Nodes that held genes' suffixes and no bins would bring the second figure to 1.6, with 48 of the 400. That was not built.

@@ -1,6 +1,5 @@
 package org.seqshard.cluster.replica;
 
-import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -32,9 +31,6 @@ public final class Groups {
   /** Of a node's cache, below which a group of suffixes is not halved. */
   private static final double SUFFIX_GROUP_SHARE = 0.125;
 
-  /** Of the cache that the whole layers leave, for one group of each other track's suffixes. */
-  private static final double TRACK_GROUPS_SHARE = 0.65;
-
   /** A cell is wide enough that a node gets no more of a usual batch: 9 s beside queries. */
   private static final double BATCH_BYTES_A_NODE = 72e6;
 
@@ -55,8 +51,6 @@ public final class Groups {
   private final Map<Layer, Long> layerBytes = new HashMap<>();
   private final Map<Layer, Long> wholeLayerRoom = new HashMap<>();
 
-  private final long trackGroupBytes;
-
   /** The most of each layer that a node of a cell holds, or 0 if there are no cells. */
   private final double share;
 
@@ -68,12 +62,6 @@ public final class Groups {
         placement.hosts().stream().mapToLong(NodeRecord::getCacheBytes).min().orElse(0);
     state.ranges().forEach(r -> layerBytes.merge(Layer.of(r), Ranges.bytes(r), Long::sum));
     long wholeBytes = chooseWholeLayers();
-    long otherTracks =
-        layerBytes.keySet().stream()
-            .filter(layer -> layer.hasTrack() && !wholeLayerRoom.containsKey(layer))
-            .count();
-    this.trackGroupBytes =
-        (long) (TRACK_GROUPS_SHARE * (cacheBytes - wholeBytes) / Math.max(1, otherTracks));
     double bytes = 1.0 + layerBytes.values().stream().mapToLong(b -> b).sum() - wholeBytes;
     double batchBytes = bytes * BATCH_SAMPLES / Math.max(BATCH_SAMPLES, state.nextSampleId());
     double byBatch = BATCH_BYTES_A_NODE / batchBytes;
@@ -137,11 +125,7 @@ public final class Groups {
     if (layer.isBins()) {
       return share == 0 ? binGroupBytes() : ofCell;
     }
-    return Longs.max(
-        ofCell,
-        suffixGroupBytes(),
-        layer.hasTrack() ? trackGroupBytes : 0,
-        wholeLayerRoom.getOrDefault(layer, 0L));
+    return Math.max(Math.max(ofCell, suffixGroupBytes()), wholeLayerRoom.getOrDefault(layer, 0L));
   }
 
   private long binGroupBytes() {

@@ -12,10 +12,6 @@ record Layer(RangeKind kind, String track) {
     return new Layer(range.getKind(), range.getSection().getTrack());
   }
 
-  boolean hasTrack() {
-    return !track.isEmpty();
-  }
-
   boolean isBins() {
     return kind == RangeKind.BIN_RANGE;
   }

@@ -95,9 +95,6 @@ class AssignerTest {
     assertTrue(cluster.teams(BIN_RANGE).stream().allMatch(team -> team.size() == 3));
     assertTrue(cluster.cover(BIN_RANGE) <= 140, () -> "" + cluster.cover(BIN_RANGE));
     assertTrue(cluster.mostBytesOnANode() <= 3_300 * MB, () -> "" + cluster.mostBytesOnANode());
-    var genes =
-        cluster.ranges(SUFFIX_RANGE).stream().filter(r -> r.getSection().getTrack().equals("gene"));
-    assertTrue(genes.map(Range::getGroup).distinct().count() <= 32);
     for (Range range : cluster.ranges(SUFFIX_RANGE)) {
       assertEquals(
           range.getSection().getTrack().equals("promoter"), range.getReplicasCount() == 400);
