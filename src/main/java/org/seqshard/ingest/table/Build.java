@@ -28,6 +28,9 @@ public final class Build {
   /** How soon a node that has gone down is noticed. A failed order is noticed at once. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
+  /** Long, since the replicas that a commit leaves out take no queries for a while. */
+  private static final Duration LAST_COPIES = Duration.ofMinutes(1);
+
   private final World world;
   private final boolean anew;
   private final Map<Long, Set<String>> recalled;
@@ -102,24 +105,34 @@ public final class Build {
     return made;
   }
 
-  /** Returns the commit's changes to ranges, once all their copies are made. */
+  /**
+   * Returns the commit's changes to ranges. It waits for each row's replicas once, and not for
+   * those that repairs and moves add afterwards, or while none makes headway. They catch up.
+   */
   public CommitVersion finish() {
+    Set<Row> awaited = new HashSet<>(rows.values());
+    long movedNanos = world.nanos();
     while (true) {
-      if (copy(_ -> true)) {
-        // Once more with the newest state, which the commit must fit.
+      copy(_ -> true);
+      if (awaited.removeIf(copied::contains)) {
+        movedNanos = world.nanos();
+      }
+      if (awaited.isEmpty() || world.nanos() - movedNanos > LAST_COPIES.toNanos()) {
+        // With the newest state, which the commit must fit.
         look();
-        if (copy(_ -> true)) {
+        if (rows.values().stream().allMatch(row -> row.hasEnoughCopies(crew))) {
           var commit = CommitVersion.newBuilder();
           rows.values().forEach(row -> row.addTo(commit, crew));
           return commit.build();
         }
+        copy(_ -> true);
       }
-      world.report("copies", copied.size(), rows.size());
+      world.report("copies", rows.size() - awaited.size(), rows.size());
       await();
     }
   }
 
-  private boolean copy(Predicate<Row> ready) {
+  private void copy(Predicate<Row> ready) {
     for (Row row : rows.values()) {
       if (!copied.contains(row) && ready.test(row)) {
         switch (copying.finish(row, crew)) {
@@ -129,7 +142,6 @@ public final class Build {
         }
       }
     }
-    return copied.size() == rows.size();
   }
 
   private void await() {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,8 +20,11 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.simulation.Simulation;
+import org.seqshard.wire.AddReplica;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.DropReplica;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
@@ -151,6 +155,62 @@ class BuildTest {
     assertSound(cluster, Set.of(), "seed " + seed);
     double ratio = cluster.binsEndedNanos / (nanosANode * nodes / speed);
     assertTrue(ratio < 1.3, "seed %d took %.2f times the ideal".formatted(seed, ratio));
+  }
+
+  @Test
+  void buildEndsWhileReplicasKeepArriving() {
+    var cluster = new SimulatedBuilds(1, 12, TASK_NANOS);
+    cluster.load(1);
+    cluster.fileBytes = 50_000_000;
+    Set<FileRef> earlier = Set.copyOf(cluster.madeFrom.keySet());
+    cluster.simulation.atRandom(100 * MILLI, () -> moveAReplica(cluster));
+
+    cluster.load(1);
+
+    assertSound(cluster, earlier, "");
+    assertTrue(cluster.simulation.now() < 30 * SECOND, "s: " + cluster.simulation.now() / SECOND);
+  }
+
+  private static boolean moveAReplica(SimulatedBuilds cluster) {
+    CatalogState state = cluster.catalog.state();
+    RandomGenerator random = cluster.simulation.random();
+    Range range = state.ranges().get(random.nextInt(state.ranges().size()));
+    String node = "node" + random.nextInt(cluster.nodes.size());
+    if (!range.getReplicasList().contains(node)) {
+      cluster.node(node).files.addAll(range.getFilesList());
+      var drop = DropReplica.newBuilder().setRange(range.getId()).setLost(true);
+      drop.addAllNodes(range.getReplicasList().subList(2, range.getReplicasCount()));
+      cluster.catalog.submit(Command.newBuilder().setDropReplica(drop)).orThrow();
+      var add =
+          AddReplica.newBuilder()
+              .setHolder(state.holder(node))
+              .putHoldings(range.getId(), Ranges.fingerprint(range.getFilesList()));
+      cluster.catalog.submit(Command.newBuilder().setAddReplica(add)).orThrow();
+    }
+    return true;
+  }
+
+  @Test
+  void commitDoesNotWaitLongForALargeThirdCopy() {
+    var orders = new AtomicInteger();
+    var calm = new SimulatedBuilds(1, 5, TASK_NANOS);
+    calm.fileBytes = 500_000_000;
+    calm.beforeOrder = _ -> orders.incrementAndGet();
+    calm.load(1);
+    var cluster = new SimulatedBuilds(1, 5, TASK_NANOS);
+    cluster.fileBytes = calm.fileBytes;
+    cluster.beforeOrder =
+        node -> {
+          if (orders.decrementAndGet() == 0) {
+            Fault.STALLED_DISK.strike(cluster, node);
+          }
+        };
+
+    cluster.load(1);
+
+    assertSound(cluster, Set.of(), "");
+    long delay = cluster.simulation.now() - calm.simulation.now();
+    assertTrue(delay < 70 * SECOND, "s: " + delay / SECOND);
   }
 
   @Test

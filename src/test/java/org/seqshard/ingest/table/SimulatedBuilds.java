@@ -65,6 +65,7 @@ final class SimulatedBuilds {
   /** Called with the node, before each order is sent. */
   Consumer<String> beforeOrder = _ -> {};
 
+  long fileBytes = 1_000_000;
   long binsEndedNanos;
 
   private final Set<Set<String>> cutLinks = new HashSet<>();
@@ -97,7 +98,7 @@ final class SimulatedBuilds {
     return FileRef.newBuilder()
         .setName("file" + fileNames++)
         .setKind(kind)
-        .setBytes(1_000_000)
+        .setBytes(fileBytes)
         .setFormat(FileFormat.VERSION)
         .build();
   }
