@@ -1,5 +1,7 @@
 # The baseline
 
+Runs that compare commits, oldest first. [Performance](../docs/performance.md) has the present figures.
+
 The tag `first-census` is `62164470b2fe595893014e80d79de9a26423d0c8`, the first commit that answered the
 traffic end to end. It keeps three copies on eight nodes, at stride 2.
 
@@ -42,7 +44,7 @@ and files that await clean-up.
 
 ## The headline figures, before and after
 
-The first column is what [performance](../docs/performance.md) gave before: three runs of the tail at `b8ef755`
+The first column is what the manual gave before: three runs of the tail at `b8ef755`
 and `49be2c3`, and one of `bench peers` at `c892e65`. They ran on the same kind of machine, but not in turn with
 the second column, and `bench peers` has [changed its method](motif-batches.md#the-method-changed-too) since.
 
@@ -122,3 +124,32 @@ that up.
 Only the first three rows moved by more than the spread. A single run on another machine had shown a census
 of 0.49 ms, 191 ns a row and 107 Mb a CPU second, which looked like gains and were that machine's. It also gave
 only 448 answers a CPU second, which we cannot explain.
+
+## What release 0.1.0 published
+
+All from `24db470`, with the ahead-of-time cache. The table above has its `bench peers` runs on one machine. The one run
+on the other had all 64 samples' bowtie indexes:
+
+| | seqshard | bowtie 1.3.1, bedtools 2.30.0 | where our CPU went, at earlier commits |
+| --- | --- | --- | --- |
+| one census, ms | 0.49 | 65 | |
+| motifs, CPU µs each | 60 | 10,600 | seek 55%, matching 15% |
+| repeat hits counted, CPU ns a hit | 14.3 | 5,430 | matching 53%, seek 18% |
+| repeat hits listed, CPU ns a row | 191 | 5,430 | moving rows, over half |
+| region join, million intervals a CPU second | 19.9 | 2.01 | index 44%, compiler 17% |
+| loading, Mb a CPU second | 107 | 1.07 | |
+| bytes a base, 1,064 related and 4 unrelated | 0.028 and 3.26 | 1.23 | |
+
+Three runs of `scripts/tail-benchmark` on an idle 32-core machine had no failed census. The p99 was 13 to 16 ms between
+faults and 10 to 13 ms after them, and 32 to 36 ms for repeats in genes. A batch of 200 took 5.4 to 7.2 s before the traffic
+and 14 to 57 s during it, and three copies were back 26 to 29 s after a node was lost. That flattered the design: with 288
+genomes of 3 Gb on separate machines, the p99 was 390 to 580 ms. The benchmark has not been run on an idle machine since.
+
+One run each on eight cores of a busy machine compared the cohorts, at 500 censuses a second on fresh nodes:
+
+| | 200 related | 200 fragmented | 8 unrelated |
+| --- | --- | --- | --- |
+| bytes a base | 0.051 | 0.058 | 3.36 |
+| first load, Mb a CPU second | 50 | 46 | 3.2 |
+| p99, ms | 7.6 | 7.5 | 7.4 |
+| nodes' CPU a census, ms | 3.8 | 3.5 | 4.0 |
