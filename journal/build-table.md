@@ -38,7 +38,7 @@ Staged suffixes moved from scratch space into the node's store, so that they are
 - We first hedged at three times the mean. On real machines a stage then stood at 79 of 80 tasks, while the other replicas were idle. At 1.5 times and 1 s of slack, the simulation made five tasks twice after one pause: every task that pulled from the paused node looked late before the node looked silent. The slack is now longer than that wait.
 - A node whose disk stalls while it answers pings cost 15 s, more than we had guessed, since its open copies are allowed 1 s a megabyte. A shorter wait would copy whole ranges to stand-ins whenever links are congested, so the bound in the test was set to the design's 20 s for that fault.
 - With a node of ten failing every 30 s, a build of 200 s took twice as long. A finished task had been copied to a second node once, and two faults minutes apart took both. A keeper that fails is now replaced, with the results of all stages. Ten seeds then took 1.20 to 1.56 times as long, nine of them under 1.5; the test runs the first three.
-- A build of 800 genomes on 100 machines stood at 427 of 428 copies for minutes after a node was killed, and never committed. Its logs were lost, so the cause is inferred. The simulation shows two ways to it: the commit waited for every replica that repairs added meanwhile, and a stuck copy of 200 MB was allowed 205 s. It now waits for each row once, and for at most a minute without headway.
+- A build of 800 genomes on 100 machines stood at 427 of 428 copies for minutes after a node was killed, and never committed. Its logs were lost, so the cause is inferred. The simulation shows two ways to it: the commit waited for every replica that repairs added meanwhile (22 s for 4 among twelve nodes, ending only when every node had a copy), and a stuck copy was allowed 1 s a megabyte (589 s for 500 MB). It now waits for each row once, and for at most a minute without headway.
 
 ## Slow machines
 
@@ -91,4 +91,4 @@ Starting with four ranges a core avoids most splits of bins: 1,500 ranges hold 4
 | second | 37 | | 17 | 17 | 72 |
 | third | 17 | | 13 | 10 | 40 |
 
-No order failed, and no range had over 14 files. We had expected builders to be short of CPU. Three of four sampled nodes were idle half the time, with 6 to 10% of the core in build threads and about 25% in the network. The fourth took uploads, was saturated, and lost a tenth to a fifth of its time to its host. Every stage waited for nodes like it. That led to hedging sooner, to build threads that go before uploads and merges, to twelve pulls at once in place of four, and to one partner for each builder, which halves the calls of a shuffle.
+No order failed, and no range had over 14 files. We had expected builders to be short of CPU. Three of four sampled nodes were idle half the time, with 6 to 10% of the core in build threads and about 25% in the network. The fourth took uploads, was saturated, and lost a tenth to a fifth of its time to its host. Every stage waited for nodes like it. That led to hedging sooner, to build threads that go before uploads and merges, to twelve pulls at once in place of four, and to one partner for each builder, which should halve the calls of a shuffle. Those four were not timed, singly or together, and neither was the pause for merges.

@@ -71,6 +71,7 @@ load() {
     loaded=$((loaded + each))
   done
   for pid in "${sending[@]}"; do wait "$pid" || tail -3 "$work/senders.txt"; done
+  # A node that was killed has lost its count, so the shares mean nothing in a round of faults.
   local core_seconds=$((nodes * (SECONDS - began)))
   echo "$name: $((senders * each)) samples in $((SECONDS - began)) s;" \
     "nodes $((($(node_cpu) - cpu) / core_seconds))% busy," \

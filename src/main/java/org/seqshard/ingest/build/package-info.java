@@ -1,5 +1,6 @@
 /**
- * Makes and copies the files of a new version. Nothing that it writes is visible before the commit.
+ * A build's steps, and each node's work on its tasks. Nothing that they write is visible before the
+ * commit.
  */
 @NullMarked
 package org.seqshard.ingest.build;

@@ -1,4 +1,6 @@
-/** Checks a change against what is stored, and sees it through to its one catalog entry. */
+/**
+ * Checks a change against what is stored, and sees it through to its version, alone or with others.
+ */
 @NullMarked
 package org.seqshard.ingest.commit;
 

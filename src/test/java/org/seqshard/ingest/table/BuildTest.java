@@ -168,7 +168,7 @@ class BuildTest {
     cluster.load(1);
 
     assertSound(cluster, earlier, "");
-    assertTrue(cluster.simulation.now() < 30 * SECOND, "s: " + cluster.simulation.now() / SECOND);
+    assertTrue(cluster.simulation.now() < 10 * SECOND, "s: " + cluster.simulation.now() / SECOND);
   }
 
   private static boolean moveAReplica(SimulatedBuilds cluster) {
