@@ -8,7 +8,7 @@ A tenth, 900 genomes on 40 machines, is not a small copy of the whole. The first
 
 ## The first run, at `73643ed`
 
-Each sender had one batch of 200. The first batch committed after 11:43. The other four were built as one, **and had not committed when the run was ended, 31 minutes after its start.** Nothing that went wrong had shown on the stand-in.
+Each sender had one batch of 200. The first batch committed after 11:43. The other four were built as one, **and had not committed when the run was ended, 30 minutes after its start.** Nothing that went wrong had shown on the stand-in.
 
 | minute | what | |
 | --- | --- | --- |
