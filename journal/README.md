@@ -43,6 +43,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [scatter](scatter.md) | asking the shards, and hedging |
 | [peers-health](peers-health.md) | one table of peers, sooner hedges, and the simulation |
 | [admission](admission.md) | which queries run, wait or are refused |
+| [census-cpu](census-cpu.md) | what a census costs on a one-core machine, by cause |
 | [overload](overload.md) | refusing by the shards' queues |
 | [reading-and-writing-files](reading-and-writing-files.md) | parsers and output formats |
 | [ambiguous-files](ambiguous-files.md) | files that were misread in silence |

@@ -125,7 +125,7 @@ Lanes on shards went by estimates, and a scan that streams its groups had no lan
 | `ACG` | 0, 86 | none answered, 61 | 1,347 now |
 | `ACGT` | 4, 94 | 1,918, 43 | 6,357, 1,211 |
 
-No heavy query ended within the 10 s on either build. One with `ACG` takes about 5 CPU s there, and twelve were admitted at once.
+No heavy query ended within the 10 s on either build. One with `ACG` takes about 5 CPU s there, and twelve were admitted at once. On a machine of 8 cores with no other work, and `ACGT`, 0.1.0 answered 7 censuses and no heavy query; the worst census took 15 s. `d22e233` answered 99 and 8, with a median of 56 ms and a worst of 506.
 
 A better estimate would mend one kind of query, so shards now measure. A call reads its thread's CPU clock once a millisecond, at its checks for cancellation. Past 4 ms it needs a turn, of which each core has one. Equal turns would make all long calls end late together, and strict order would put a repeat behind an hour's scan. So the call that has had least goes first up to 64 ms, and longer ones go in order of arrival. A long call reports its time to the gateway, which charges the query for what exceeds the estimate.
 

@@ -27,6 +27,8 @@ Groups could only be halved. They are now joined too, in pairs of neighbours, wh
 
 **Long scans** would have had only a gateway's three regular peers, where they had 32 nodes. A step is now shared with one more replica for each 200 ms of its estimate.
 
+With 9,000 genomes of 3 Mb on 25 and on 100 machines, every node held everything within three minutes of the load, partly under traffic. The stand-in itself has formed cells only in simulation, and a load into formed cells was tried only on six local nodes.
+
 ## Full size, simulated
 
 `AssignerTest` grows 400 nodes of 4 GiB to 160 GB of bins, 40 GB of suffixes of all text, 16 GB for genes and 0.75 GB for promoters. No option is set.

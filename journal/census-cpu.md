@@ -49,7 +49,60 @@ Calls cause most of the wake-ups, the tunnel, gRPC and the scatters: about two t
 
 Step 2 was [tried before and taken out](admission.md#short-reads-on-the-thread-that-received-them), because a query that waits in a page fault cannot ask another replica. So it is bounded twice now. A node hands its first 50 reads of each second to shard threads, which covers all of them at 1,000 censuses a second on 100 machines. And only four run on queries' threads at once, so a hung disk under a busy node holds four queries. The hang itself was not measured again.
 
-RESULTS
+## On separate machines
+
+`d22e233` and 0.1.0 held 9,000 genomes of **3 Mb** on the same 25 one-core machines, each idle while the other was measured. That is a seventeenth of the stand-in, so repeats cost far less than there, for both. 0.1.0 had `--range-bytes 16000000`. Each rate ran for 4 s and was then measured for 10, over 40 TLS connections a machine. The runs were the new build, the release and the new build again, so the release had only one. Another 100 machines ran the new build three times; the release's load there had no first version after three minutes, and was stopped. The first ramps began while cells were forming. No checked count was wrong, of a million.
+
+| 25 machines, offered a second | failed, % | the worse generator's p99, ms |
+| --- | --- | --- |
+| 0.1.0: 1,250, 1,875, **2,500** | 0 | 2,619, 622, 735 |
+| 0.1.0: 2,875, 3,250 | 0 | 1,894, 3,686 |
+| 0.1.0: 3,750, 4,375 | 26 | |
+| new: 2,500, 5,000, 7,500 | 0, 0, 0.4 | 232, 104, 138 |
+| new: 10,000 | 2.5 | |
+| new: 12,500, **15,000** | 0.1, 0.8 | 167, 386 |
+| new: 17,500 | 2.3 | |
+| new again: **12,500** | 0.3 | 333 |
+| new again: 15,000, 17,500, 20,000 | 1.4, 2.5, 1.6 | |
+
+| 100 machines: % failed at | 20,000 | 30,000 | 40,000 | 50,000 | 60,000 | 70,000 | 80,000 | 100,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first ramp | 0 | 1.1 | 5.2 | 3.0 | 6.8 | 8.5 | | |
+| second | | | 0.1 | 1.5 | 2.0 | 2.4 | 12.4 | 10.0 |
+| third | | | | 0.6 | 0.6 | 3.2 | 3.3 | 6.4 |
+
+So the peak on 25 machines is 5 to 6 times the release's. On 100, the highest rate with under 1% failed was 20,000, 40,000 and 60,000 as the nodes warmed, which is a third to all of linear from 15,000. Only in the first of these had every generator a p99 under 1 s; the logs were not merged. Several steps had medians of 0.3 to 2.5 s at the worst generator, two of them the first of their ramp. We suspect the generators, and did not look.
+
+Every failure of the new build was a 429, while the mean machine was 13 to 22% idle. The generator gives each machine the same traffic and does not retry, and the machines differ in speed, so we think that the slowest few set this peak. A gateway that has all ranges passes no work on.
+
+| ms a census | 0.1.0, at 118 a second | new, at 680 on the 100 | roofline |
+| --- | --- | --- | --- |
+| the node | 5.4 | 0.77 | |
+| … of it the index | 0.60 | 0.16 | 0.15 |
+| … HTTP, its socket and TLS | 0.32 | 0.22 | |
+| … calls, plans, scatters and shards' dispatch | 1.73 | 0.15 | |
+| … wake-ups | 1.45 | 0.05 | |
+| … the compiler | 0.95 | 0.06 | |
+| … SQL, rows, token and audit line | 0.23 | 0.12 | |
+| the tunnel | 0.8 | 0.17 | |
+| all, with the host's share and idle time | 8.5 | 1.5 | 0.4 |
+| thread switches | 73 | 4 | 1 |
+
+The steps were not measured one by one there.
+
+## On one machine: no gain
+
+`experiments/census-cpu/traffic.sh` sent 1,000 censuses a second to three nodes with 1,064 genomes of 50 Mb, on three machines of 8 cores, with the ahead-of-time cache. These are answers a CPU second of nodes and client, from 45 to 60 s into the traffic. The target is 2,000.
+
+| machine | 0.1.0 | `d22e233` | the same with a JVM option |
+| --- | --- | --- | --- |
+| 1 | 487 | 408 | 529 with `-XX:+UseTransparentHugePages` |
+| 2 | 423 | 505 | 689 with no `dontinline` for gRPC, Helidon and our packages |
+| 3 | 290 | 335 | |
+
+Nodes on one machine keep two copies on three, so a third of the censuses still make a call, and gRPC, protobuf and wake-ups are 35% of the nodes. HTTP is 21%, the index 13%, plans 7% and SQL 6%. The client alone takes 250 to 380 µs, where the target allows 500 for all. The same code takes 0.77 ms on a busy core and 1.7 to 2.6 here, we think because 260 threads that each run four times a second find every cache cold.
+
+Both options are one run each, and **neither is on**. Inlining was barred because it [costs a fresh node its core](start-up.md), and huge pages can stall a node whose memory is full of cached files. Neither was tried on a one-core machine, where the tail matters more.
 
 ## Not built
 

@@ -13,7 +13,7 @@ sleep 20
 "$program" bench --size "$size" --warm-up 15 --seconds 46 --check 2 \
   >"$SEQSHARD_HOME/bench" 2>&1 &
 generator=$!
-until grep -q Measuring "$SEQSHARD_HOME/bench"; do
+until grep -qs Measuring "$SEQSHARD_HOME/bench"; do
   kill -0 $generator
   sleep 0.2
 done
