@@ -51,6 +51,8 @@ QUERIES = {
     "guides20": lambda i: count([drawn(20 * i + j, 20) for j in range(20)], 4, PAM),
     "8k0": lambda i: count([drawn(i, 8)], 0),
     "8k0/promoter": lambda i: count([drawn(i, 8)], 0, "AND inside(locus, 'promoter')"),
+    "10k0": lambda i: count([drawn(i, 10)], 0),
+    "10k1": lambda i: count([drawn(i, 10)], 1),
     "12k0": lambda i: count([drawn(i, 12)], 0),
     "12k1": lambda i: count([drawn(i, 12)], 1),
     "16k2": lambda i: count([drawn(i, 16)], 2),

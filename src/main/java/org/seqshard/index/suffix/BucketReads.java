@@ -3,6 +3,7 @@ package org.seqshard.index.suffix;
 import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 
 /**
@@ -33,13 +34,18 @@ final class BucketReads {
   private final int[] lineNumber;
   private final long[] lineAt;
 
-  BucketReads(Run run, int lookups, Cancellation cancellation, LongConsumer sink) {
+  BucketReads(
+      Run run,
+      int lookups,
+      @Nullable EditedBases edited,
+      Cancellation cancellation,
+      LongConsumer sink) {
     this.run = run;
     this.sieves = run.lines();
     this.cancellation = cancellation;
     int batchReads = Math.min(MAX_BATCH_READS, USUAL_READS_A_LOOKUP * lookups);
     int batchLines = USUAL_LINES_A_READ * batchReads;
-    this.passes = new Passes(run, batchReads / READS_FOR_A_PASS, sink);
+    this.passes = new Passes(run, batchReads / READS_FOR_A_PASS, edited, sink);
     this.matchers = new SeedMatcher[batchReads];
     this.mismatches = new int[batchReads];
     this.firstBucket = new int[batchReads];

@@ -49,8 +49,7 @@ final class EntryTest {
 
   /** All ones if so, and else zero. In a repeat about half pass, so this takes no branch. */
   int accepts(long key, long left) {
-    long window = left << 1 << (63 - startBits) | key << (Long.SIZE - KEY_BITS) >>> startBits;
-    long differing = probe.mismatchBits(window) & shown;
+    long differing = differing(key, left);
     int inRight = Long.bitCount(differing & right);
     // Negative as soon as one of the margins is.
     int margins =
@@ -62,5 +61,16 @@ final class EntryTest {
       margins |= part - Long.bitCount(differing & throughPart[part]);
     }
     return ~margins >> 31;
+  }
+
+  /** The places of an entry's mismatches if they are more than the probe allows, and else none. */
+  long nearMiss(long key, long left) {
+    long differing = differing(key, left);
+    return Long.bitCount(differing) > probe.maxMismatches() ? differing : 0;
+  }
+
+  private long differing(long key, long left) {
+    long window = left << 1 << (63 - startBits) | key << (Long.SIZE - KEY_BITS) >>> startBits;
+    return probe.mismatchBits(window) & shown;
   }
 }

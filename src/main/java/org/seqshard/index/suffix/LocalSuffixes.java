@@ -1,6 +1,8 @@
 package org.seqshard.index.suffix;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.dna.Probe;
 import org.seqshard.index.store.StoredFile;
+import org.seqshard.index.text.TextIndex;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.Section.Text;
 
@@ -23,12 +26,26 @@ public final class LocalSuffixes {
   /** 8 MB. So many lie so close that a scan finds them sooner. */
   private static final int MAX_CANDIDATES = 1 << 20;
 
+  /** With one chance candidate in so many entries, reading all edits costs less than it spares. */
+  private static final int DENSE_ENTRIES = 4000;
+
+  /** Enough for 130 Mb of dictionary or more. A range's go when it is no longer open. */
+  private static final Cache<LocalSuffixes, EditedBases> EDITED =
+      Caffeine.newBuilder()
+          .weakKeys()
+          .maximumWeight(32 << 20)
+          .weigher((LocalSuffixes _, EditedBases edited) -> edited.bytes())
+          .executor(Runnable::run)
+          .build();
+
   private record Runs(SuffixRange range, SeekTarget target) {}
 
   private final List<Runs> byText = new ArrayList<>();
+  private final List<StoredFile> textFiles;
 
   /** Takes all of a bin range's files. */
   public LocalSuffixes(List<StoredFile> files) {
+    textFiles = files.stream().filter(file -> file.ref().getKind() == FileKind.TEXT).toList();
     for (Text text : List.of(Text.PLAIN, Text.VARIANT)) {
       List<StoredFile> runs =
           files.stream().filter(file -> file.ref().getKind() == KINDS.get(text)).toList();
@@ -41,11 +58,17 @@ public final class LocalSuffixes {
     }
   }
 
+  /** Whether a seek that finds so many by chance drops the near misses that no edit can mend. */
+  public static boolean dropsNearMisses(SeekTarget target, double chanceCandidates) {
+    return target.slack() > 0 && chanceCandidates * DENSE_ENTRIES > target.entries();
+  }
+
   /** The ascending candidates, unless the range must be scanned. Every replica decides alike. */
   public Optional<long[]> seek(List<Pattern> patterns, Cancellation cancellation) {
     var found = new Found(MAX_CANDIDATES);
     for (Runs runs : byText) {
       var lookups = new LongArrayList();
+      double chanceCandidates = 0;
       for (int i = 0; i < patterns.size(); i++) {
         Probe probe = patterns.get(i).probe();
         Optional<SeedPlan> plan = SeedPlanner.plan(probe, runs.target);
@@ -53,13 +76,22 @@ public final class LocalSuffixes {
           return Optional.empty();
         }
         plan.get().lookups(probe, i, lookups::add);
+        chanceCandidates += plan.get().candidates();
       }
+      EditedBases edited =
+          dropsNearMisses(runs.target, chanceCandidates) ? edited(runs.target, cancellation) : null;
       try {
-        runs.range.seek(lookups.toArray(), i -> patterns.get(i).probe(), cancellation, found);
+        runs.range.seek(
+            lookups.toArray(), i -> patterns.get(i).probe(), edited, cancellation, found);
       } catch (Found.Overflow tooMany) {
         return Optional.empty();
       }
     }
     return byText.isEmpty() ? Optional.empty() : Optional.of(found.distinct());
+  }
+
+  private EditedBases edited(SeekTarget plain, Cancellation cancellation) {
+    long bases = plain.entries() * plain.stride();
+    return EDITED.get(this, _ -> new EditedBases(new TextIndex(textFiles), bases, cancellation));
   }
 }

@@ -3,6 +3,7 @@ package org.seqshard.index.suffix;
 import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
 
 /**
@@ -13,6 +14,7 @@ final class Passes {
   private final Run run;
   private final RunRows rows;
   private final Lines sieves;
+  private final @Nullable EditedBases edited;
   private final LongConsumer sink;
   private final SeedMatcher[] matchers;
   private final int[] mismatches;
@@ -23,10 +25,14 @@ final class Passes {
   private final long[] lineAt;
   private int size;
 
-  Passes(Run run, int batch, LongConsumer sink) {
+  /** With edited bases to ask: {@link EntryTest#nearMiss} of each entry of the current line. */
+  private final long[] nearMisses = new long[LINE_ENTRIES];
+
+  Passes(Run run, int batch, @Nullable EditedBases edited, LongConsumer sink) {
     this.run = run;
     this.rows = new RunRows(run);
     this.sieves = run.lines();
+    this.edited = edited;
     this.sink = sink;
     this.matchers = new SeedMatcher[batch];
     this.mismatches = new int[batch];
@@ -93,18 +99,26 @@ final class Passes {
     for (int rest = entries; rest != 0; rest &= rest - 1) {
       int place = Integer.numberOfTrailingZeros(rest);
       accepted |= test.accepts(firstKey | rows.keyTail(place), rows.left(place)) & 1 << place;
+      if (edited != null) {
+        nearMisses[place] = test.nearMiss(firstKey | rows.keyTail(place), rows.left(place));
+      }
     }
     return accepted;
   }
 
   private void report(SeedMatcher matcher, int accepted) {
     for (int entries = accepted; entries != 0; entries &= entries - 1) {
-      long pointer = rows.pointer(Integer.numberOfTrailingZeros(entries));
+      int place = Integer.numberOfTrailingZeros(entries);
+      long pointer = rows.pointer(place);
       int offset = Entry.offset(pointer) - matcher.seed.start();
-      if (offset >= 0) {
+      if (offset >= 0 && mayMatch(Entry.family(pointer), offset, nearMisses[place])) {
         sink.accept(Candidate.of(Entry.family(pointer), offset, Lookup.pattern(matcher.lookup)));
       }
     }
+  }
+
+  private boolean mayMatch(int key, int offset, long nearMiss) {
+    return edited == null || nearMiss == 0 || edited.hasAny(key, offset, nearMiss);
   }
 
   /** The row of the first of some entries of a queued line. */

@@ -1,6 +1,7 @@
 package org.seqshard.index.suffix;
 
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Probe;
 
@@ -17,10 +18,15 @@ final class RunSeek {
   private final BucketReads reads;
   private final long[] plain;
 
-  RunSeek(Run run, int lookups, Cancellation cancellation, LongConsumer sink) {
+  RunSeek(
+      Run run,
+      int lookups,
+      @Nullable EditedBases edited,
+      Cancellation cancellation,
+      LongConsumer sink) {
     this.layout = run.layout();
     this.sweep = new Sweep(run);
-    this.reads = new BucketReads(run, lookups, cancellation, sink);
+    this.reads = new BucketReads(run, lookups, edited, cancellation, sink);
     this.plain = new long[Math.min(WAVE_LOOKUPS, lookups)];
   }
 

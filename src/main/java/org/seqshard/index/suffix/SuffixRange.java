@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Probe;
@@ -31,6 +32,16 @@ public final class SuffixRange {
    */
   public void seek(
       long[] lookups, IntFunction<Probe> probes, Cancellation cancellation, LongConsumer sink) {
+    seek(lookups, probes, null, cancellation, sink);
+  }
+
+  /** The same, but for the near misses that none of the edited bases can mend. */
+  void seek(
+      long[] lookups,
+      IntFunction<Probe> probes,
+      @Nullable EditedBases edited,
+      Cancellation cancellation,
+      LongConsumer sink) {
     // In key order, look-ups that share pages follow one another.
     long[] sorted = lookups.clone();
     Arrays.sort(sorted);
@@ -38,7 +49,7 @@ public final class SuffixRange {
     Arrays.setAll(probeOfLookup, i -> probes.apply(Lookup.pattern(sorted[i])));
     for (int i = 0; i < files.size(); i++) {
       var run = new Run(files.get(i), layouts.get(i));
-      new RunSeek(run, sorted.length, cancellation, sink).seek(sorted, probeOfLookup);
+      new RunSeek(run, sorted.length, edited, cancellation, sink).seek(sorted, probeOfLookup);
     }
   }
 }

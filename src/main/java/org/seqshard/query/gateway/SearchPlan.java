@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MarksUse;
+import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.Lookup;
 import org.seqshard.index.suffix.Sections;
 import org.seqshard.index.suffix.SeedPlan;
@@ -185,7 +186,17 @@ final class SearchPlan {
   boolean asksSuffixRanges() {
     return seeks()
         && (search == Search.SEEK
-            || (search == Search.AUTO && chanceCandidates <= maxCandidates()));
+            || (search == Search.AUTO
+                && chanceCandidates <= maxCandidates()
+                && !isBetterLocally()));
+  }
+
+  /** Only a bin range knows its edits, and so which of a short motif's near misses to drop. */
+  private boolean isBetterLocally() {
+    return scope.track().equals(Sections.NO_TRACK)
+        && scope.parts().stream()
+            .anyMatch(part -> LocalSuffixes.dropsNearMisses(part.target(false), chanceCandidates))
+        && seeksLocally();
   }
 
   /** Whether motifs with too many candidates go to the local suffixes, and not to a scan. */

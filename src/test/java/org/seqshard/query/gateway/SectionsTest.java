@@ -74,6 +74,7 @@ class SectionsTest {
       assertTrue(plan(cluster, Search.LOCAL).contains("local seek"));
       long version = load(cluster, 4, 3000, 14_000);
       assertAgrees(cluster, "new variants in old and in new cells of the track");
+      assertAgreesOnShortMotifs(cluster);
       String join =
           query(2, true)
               .replace(
@@ -105,6 +106,7 @@ class SectionsTest {
               status.tasks().isEmpty()
                   && status.ranges().stream().allMatch(r -> r.bytes() <= SETTINGS.getRangeBytes()));
       assertAgrees(cluster, "merges and splits");
+      assertAgreesOnShortMotifs(cluster);
       backup.take(cluster.client(), 0, () -> {});
     }
     try (var cluster = new TestCluster(folder.resolve("second"), 1, SETTINGS)) {
@@ -124,6 +126,20 @@ class SectionsTest {
         assertEquals(expected, cluster.query(query, search), search + " after " + after);
       }
     }
+  }
+
+  /** So many that some end in the first base of each kind of edit, or begin in its last. */
+  private void assertAgreesOnShortMotifs(TestCluster cluster) {
+    var letters = new Random(texts.size());
+    String motifs =
+        IntStream.range(0, 300)
+            .mapToObj(_ -> bases(letters, 6))
+            .collect(Collectors.joining("', '"));
+    String query =
+        "SELECT sample, count(*) FROM matches WHERE motif IN ('%s') AND mismatches = 0 GROUP BY sample"
+            .formatted(motifs);
+    assertEquals(cluster.query(query, Search.SCAN), cluster.query(query, Search.LOCAL));
+    assertTrue(cluster.query("EXPLAIN " + query, Search.LOCAL).toString().contains("local seek"));
   }
 
   private String plan(TestCluster cluster, Search search) {
@@ -214,6 +230,10 @@ class SectionsTest {
   }
 
   private String bases(int length) {
+    return bases(random, length);
+  }
+
+  private static String bases(Random random, int length) {
     return random
         .ints(length, 0, 4)
         .mapToObj(base -> "ACGT".substring(base, base + 1))
