@@ -109,9 +109,36 @@ The same cohort and script, CPU ms, the release and this design in turn:
 | a 12-mer, 1 mismatch | 8 to 11 | 15 |
 | a 16-mer, 2 mismatches | 4.2 to 5.6 | 6.7 to 9.1 |
 
-**Short motifs outside a track got slower.** One mismatch more gives an exact 8-mer 25 times the candidates, and each costs some 700 ns to look up its edits, nearly always in vain. The release's candidates grew with the cohort and these do not, so the gap should close as samples come. With 9,000 genomes of 5 Mb the four cases took 1.0 to 1.3 times the release's CPU. A bit for each substituted base, beside the dictionary, would spare most of those look-ups.
+**Short motifs outside a track got slower.** One mismatch more gives an exact 8-mer 25 times the candidates, and each costs some 700 ns to look up its edits, nearly always in vain. The release's candidates grew with the cohort and these do not, so the gap should close as samples come. With 9,000 genomes of 5 Mb the four cases took 1.0 to 1.3 times the release's CPU. The table is from before [near misses were dropped](#near-misses), which halves the 8-mer's cost.
 
 The 418 SARS-CoV-2 genomes turned deep and went from 0.4 to 0.6 MB. So a dictionary under 1 Mb now never does.
+
+## Near misses
+
+400 genomes of 20 Mb on one node, by `searches.py`, CPU ms. The release ran at the same time, and all gave the same answers. The ranges are over runs of 1.5 s once the compiler had mostly settled. The cohort of 1,000 was not measured again.
+
+| | release | before | with edited bases |
+| --- | --- | --- | --- |
+| an 8-mer | 4.3 to 6.9 | 19 to 22 | 8.7 to 11.7 |
+| a 10-mer, 1 mismatch | 7.7 to 9.5 | 23 to 25 | 14 to 16 |
+| a 10-mer, exact | 0.7 to 1.3 | 3.2 to 4.9 | 3.3 to 4.6 |
+| a 12-mer, 1 mismatch | 1.2 to 2.9 | 4.6 | 4.4 to 5.6 |
+| a 12-mer, exact | 0.5 to 1.1 | 2.3 | 1.5 |
+| a 16-mer, 2 mismatches | 0.9 to 1.8 | 2.1 | 2.1 |
+
+The planner could not help by choosing a scan, which took 67 ms for the 8-mer. Nor could the settling alone: it was 52% of the profile, and the seek and its sorts, at 27%, already cost about what the release did. So near misses must go as their entries are read. The entry shows where its mismatches lie, and a local seek now asks a bitmap of the range's edited bases about those places. The bitmap is made from the edits when first needed, and cached, so no file changed.
+
+| the 8-mer | CPU ms |
+| --- | --- |
+| a local seek with no bitmap | 19 |
+| bits for substitutions, and some 35 for each other edit | 13 to 14 |
+| **for another edit, only the bases in which its end windows differ** | 9 |
+
+Substitutions alone are not enough. An indel's first and last windows may differ from the plain text in one base, and then have no entries either. Leaving those out fails `SectionsTest`.
+
+Making the bitmaps is not free. The first 8-mer after a load took 106 ms, and the next ones 8; the node's CPU was 280 ms against 40 to 70, with the load's aftermath in both. A node with more than 130 to 260 Mb of dictionary outgrows the cache of 32 MiB, and makes some again for each such query. That was not measured. So only seeks with a chance candidate in 4,000 entries use them.
+
+**The regression is smaller, not gone.** The last four rows have too few candidates for that rule, and go through the gateway as before; their differences are noise. A local seek of the exact 10-mer or of the 12-mer with a mismatch, without a bitmap, cost 5 and 8 ms. The 8-mer still reads 25 entries for each hit. Entries for substitutions would end that, at the price in bytes that [edits](edits.md#with-entries-for-substitutions-or-with-a-mismatch-more) gives.
 
 ## What was missed
 
