@@ -157,7 +157,8 @@ public final class Lane {
     Place oldest = share.queue.peek();
     return oldest != null
         && now - oldest.sinceNanos > size.backlog.toNanos()
-        && running + waiting >= size.placesPerUser;
+        && (share.held() >= size.placesPerUser
+            || heldUpTo(Math.ceilDiv(size.placesPerUser, 2)) >= size.placesPerUser);
   }
 
   private boolean isOverloaded(String user, Share share, long now) {

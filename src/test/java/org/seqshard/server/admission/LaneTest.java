@@ -83,6 +83,17 @@ class LaneTest {
   }
 
   @Test
+  void anotherUsersFloodIsNoBacklog() {
+    var lane = lane(1, 8, 100);
+    ask(lane, "greedy", 20);
+    ask(lane, "modest", 2);
+    now = Duration.ofHours(2).toNanos();
+
+    assertFalse(lane.ask("modest").given.isDone());
+    assertTrue(isRefused(lane.ask("greedy")));
+  }
+
+  @Test
   void fullQueueShedsTheUserWhoFillsIt() {
     var lane = lane(1, 1, 3);
     var greedy = ask(lane, "greedy", 4);
