@@ -215,6 +215,11 @@ public final class Node implements Closeable {
     http.awaitRequests(LAST_REQUESTS);
   }
 
+  /** Shuts the clients' port and breaks off their requests, so that they ask another node. */
+  public void hangUp() {
+    http.close();
+  }
+
   @Override
   public void close() throws IOException {
     parts.close();

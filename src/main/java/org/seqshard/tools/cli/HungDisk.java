@@ -21,17 +21,19 @@ final class HungDisk {
 
   private HungDisk() {}
 
-  static void watch(Path folder) throws IOException {
+  static void watch(Path folder, Runnable hangUp) throws IOException {
     var disk = DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS);
-    Thread.ofPlatform().daemon().name("disk-watch").start(() -> haltIfHung(disk, folder));
+    Thread.ofPlatform().daemon().name("disk-watch").start(() -> haltIfHung(disk, folder, hangUp));
   }
 
-  private static void haltIfHung(DiskWatch disk, Path folder) {
+  private static void haltIfHung(DiskWatch disk, Path folder, Runnable hangUp) {
     while (disk.tick()) {
       sleepUninterruptibly(TICK);
     }
     // The log may be on the same disk.
     Thread.ofPlatform().start(() -> report(folder));
+    // A process keeps its sockets until the disk lets go of its last thread.
+    Thread.ofPlatform().start(hangUp);
     sleepUninterruptibly(TICK);
     Runtime.getRuntime().halt(ExitCode.FAILED);
   }
