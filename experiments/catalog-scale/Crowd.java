@@ -143,7 +143,7 @@ class Crowd {
     return Arrays.stream(foundersCounts.readLine().split(" ")).mapToLong(Long::parseLong).toArray();
   }
 
-  /** Times the pin alone, since this process may be too busy to start a read when it is due. */
+  /** Times the hold alone, since this process may be too busy to start a read when it is due. */
   void readForEver() {
     var readers = Executors.newVirtualThreadPerTaskExecutor();
     while (true) {
@@ -152,10 +152,10 @@ class Crowd {
           () -> {
             long seen = newest.get();
             long began = System.nanoTime();
-            try (StateHold pin = catalog.pin()) {
+            try (StateHold hold = catalog.hold()) {
               waitMicros.recordValue((System.nanoTime() - began) / 1_000);
-              stale.addAndGet(pin.state().version() < seen ? 1 : 0);
-              newest.accumulateAndGet(pin.state().version(), Math::max);
+              stale.addAndGet(hold.state().version() < seen ? 1 : 0);
+              newest.accumulateAndGet(hold.state().version(), Math::max);
             } catch (SeqshardException _) {
               failed.incrementAndGet();
             }

@@ -112,8 +112,8 @@ class ReadingNode {
   }
 
   static long lease() {
-    try (StateHold pin = catalog.pin()) {
-      return pin.state().version();
+    try (StateHold hold = catalog.hold()) {
+      return hold.state().version();
     } catch (SeqshardException _) {
       return -1;
     }

@@ -125,7 +125,7 @@ public final class Node implements Closeable {
     services.addAll(
         List.of(
             shard,
-            gateway.relayService(),
+            gateway.partialSumService(),
             new FileService(copies, store),
             new CheckService(catalog, store),
             loads.service(),

@@ -46,8 +46,8 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
     CompletableFuture.delayedExecutor(LONGEST.toMillis(), TimeUnit.MILLISECONDS)
         .execute(() -> cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up."));
     var random = new SplittableRandom();
-    try (StateHold pin = catalog.pin()) {
-      CatalogState state = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState state = hold.state();
       Dataset dataset = state.dataset();
       for (int i = 0; i < CENSUSES && !dataset.samples().isEmpty(); i++) {
         // A random motif of the usual kind has no hits, so short ones take the rest of the path.

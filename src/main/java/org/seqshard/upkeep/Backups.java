@@ -35,8 +35,8 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
   /** Writes a version, by default the newest, without the files that the receiver has. */
   public void write(Optional<String> version, Set<String> had, OutputStream out)
       throws IOException {
-    try (StateHold pin = catalog.pin()) {
-      CatalogState state = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState state = hold.state();
       manifest(state, version.map(state::versionNamed).orElse(state.version()))
           .writeDelimitedTo(out);
       WritableByteChannel channel = Channels.newChannel(out);

@@ -32,7 +32,7 @@ record CatchUp(Catalog catalog, FileStore store, Holders holders, Tasks tasks) {
     if (due.isEmpty()) {
       return false;
     }
-    try (var _ = catalog.pin()) {
+    try (var _ = catalog.hold()) {
       List<Range> fetched = new ArrayList<>();
       long bytesLeft = survey.state().settings().getRangeBytes() / STEP_SHARE_OF_A_RANGE;
       for (Range range : due) {

@@ -37,8 +37,8 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
       List<String> problems) {}
 
   public Report run() {
-    try (StateHold pin = catalog.pin()) {
-      CatalogState state = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState state = hold.state();
       state.requireMigrated();
       List<String> problems = new ArrayList<>(lackingCopies(state));
       List<String> silent = new ArrayList<>();

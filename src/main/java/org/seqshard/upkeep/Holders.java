@@ -82,7 +82,7 @@ record Holders(Catalog catalog, FileCopy copy) {
 
   /** Makes the node a replica of the range. */
   void add(Survey survey, String node, Range range, List<String> from) {
-    try (var _ = catalog.pin()) {
+    try (var _ = catalog.hold()) {
       var _ = of(survey, List.of(node), range, from);
       announce(survey.state(), node, List.of(range));
     }

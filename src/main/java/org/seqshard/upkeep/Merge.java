@@ -17,7 +17,7 @@ import org.seqshard.wire.ReplaceFiles;
 record Merge(Catalog catalog, FileStore store, Holders holders) {
   void run(CatalogState begun, Range range, List<FileRef> inputs) {
     // The pin keeps clean-up off the outputs, however long the merge takes.
-    try (var _ = catalog.pin()) {
+    try (var _ = catalog.hold()) {
       if (!still(catalog.current(), range).getFilesList().containsAll(inputs)) {
         throw new SeqshardException(
             ErrorCode.CONFLICT, "Another thread has just merged the files.");

@@ -40,15 +40,15 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
   }
 
   private Runnable prepare(Halves halves) {
-    StateHold pin = catalog.pin();
+    StateHold hold = catalog.hold();
     try {
       var _ = halves.catchUp();
     } catch (RuntimeException | Error e) {
-      pin.close();
+      hold.close();
       throw e;
     }
     return () -> {
-      try (pin) {
+      try (hold) {
         commit(halves);
       }
     };

@@ -152,7 +152,10 @@ public final class LoadCluster implements AutoCloseable {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
               SECURITY,
               List.of(
-                  loads.service(), new FileService(copy, store), shard, gateway.relayService()));
+                  loads.service(),
+                  new FileService(copy, store),
+                  shard,
+                  gateway.partialSumService()));
     }
 
     private ClientInterceptor hook(String node) {

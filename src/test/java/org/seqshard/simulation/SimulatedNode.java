@@ -59,7 +59,7 @@ record SimulatedNode(
     void begin() {
       oncePlaced(
           () ->
-              catalog.pin(
+              catalog.hold(
                   hold -> {
                     version = hold.state().version();
                     hold.close();

@@ -296,7 +296,7 @@ class UpkeepTest {
       test.load();
       Node node = test.node(0);
       List<String> before = node.store.names();
-      try (StateHold _ = test.cluster.catalog.at(node.name).pin()) {
+      try (StateHold _ = test.cluster.catalog.at(node.name).hold()) {
         test.settle();
         assertTrue(node.store.names().containsAll(before));
       }

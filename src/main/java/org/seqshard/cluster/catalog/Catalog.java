@@ -14,18 +14,18 @@ public interface Catalog {
   CatalogState current();
 
   /**
-   * The state for a query. Its version is at least any that was acknowledged, or pinned on any
-   * node, before this call. Nearly always returns at once; throws NO_QUORUM if the node is out of
-   * touch with the voters.
+   * The state for a query. Its version is at least any that was acknowledged, or held on any node,
+   * before this call. Nearly always returns at once; throws NO_QUORUM if the node is out of touch
+   * with the voters.
    */
-  StateHold pin();
+  StateHold hold();
 
   /** Waits until {@link #current} has at least this index. Throws NO_QUORUM if it cannot. */
   CatalogState awaitIndex(long index);
 
   /**
    * Blocks until the outcome is known, trying again across elections. After {@link Outcome.Done},
-   * {@link #current} shows the change, and every node's {@link #pin} shows a new version or user.
+   * {@link #current} shows the change, and every node's {@link #hold} shows a new version or user.
    */
   Outcome submit(Command.Builder command);
 
@@ -37,8 +37,8 @@ public interface Catalog {
   }
 
   /**
-   * No node that is up has, or will take, a pin on a state below this index. So files that had left
-   * the catalog by this index can go.
+   * No node that is up has, or will take, a hold on a state below this index. So files that had
+   * left the catalog by this index can go.
    */
   long oldestIndexInUse();
 

@@ -15,7 +15,6 @@ final class PartFile {
   private final Packed keys;
   private final Packed labels;
   private final List<String> labelNames;
-  private final Packed editions;
   private final Packed starts;
 
   private PartFile(StoredFile file) {
@@ -24,7 +23,6 @@ final class PartFile {
     Part directory = new Part(file, file.readLong(trailer), trailer);
     keys = directory.column(0);
     labels = directory.column(1);
-    editions = directory.column(2);
     starts = directory.column(3);
     labelNames = new Names(directory, 4).all();
   }
@@ -73,10 +71,6 @@ final class PartFile {
 
   int label(int entry) {
     return labels.getInt(entry);
-  }
-
-  int edition(int entry) {
-    return editions.getInt(entry);
   }
 
   Part part(int entry) {

@@ -8,12 +8,12 @@ import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
 /**
- * Writes a TEXT or MARKS file.
+ * Writes a TEXT file.
  *
  * <pre>
  * parts      in order of family key
- * directory  a part with columns: each part's key, the number of its label, its edition (0 in a
- *            TEXT file), and its start (then the last one's end); labels as in {@link Names}
+ * directory  a part with columns: each part's key, the number of its label, an empty column, and
+ *            its start (then the last one's end); labels as in {@link Names}
  * trailer    where the directory starts (8)
  * </pre>
  */
@@ -22,31 +22,33 @@ final class PartFileWriter implements AutoCloseable {
   private final PartWriter directory = new PartWriter();
   private final LongArrayList keys = directory.numbers();
   private final LongArrayList labels = directory.numbers();
-  private final LongArrayList editions = directory.numbers();
-  private final LongArrayList starts = directory.numbers();
-  private final Names.Writer labelNames = new Names.Writer(directory);
+  private final LongArrayList starts;
+  private final Names.Writer labelNames;
 
   PartFileWriter(FileStore store, FileKind kind) {
     this.out = store.create(kind);
+    // Format 3 had a column here, and a migration opens its files with the same reader.
+    var _ = directory.numbers();
+    this.starts = directory.numbers();
+    this.labelNames = new Names.Writer(directory);
   }
 
-  void write(int key, String label, int edition, PartWriter part) {
-    begin(key, label, edition);
+  void write(int key, String label, PartWriter part) {
+    begin(key, label);
     part.writeTo(out);
   }
 
-  void copy(int key, String label, int edition, Part part) {
-    begin(key, label, edition);
+  void copy(int key, String label, Part part) {
+    begin(key, label);
     out.write(part.bytes());
   }
 
-  private void begin(int key, String label, int edition) {
+  private void begin(int key, String label) {
     if (!keys.isEmpty() && key < keys.get(keys.size() - 1)) {
       throw new IllegalArgumentException("family " + key + " is out of order");
     }
     keys.add(key);
     labels.add(labelNames.number(label));
-    editions.add(edition);
     starts.add(out.position());
   }
 

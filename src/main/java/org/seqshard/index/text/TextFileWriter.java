@@ -34,12 +34,12 @@ final class TextFileWriter implements AutoCloseable {
 
   void copyBlock(int key, Block whole) {
     moveTo(key);
-    file.copy(key, Block.LABEL, 0, whole.part());
+    file.copy(key, Block.LABEL, whole.part());
   }
 
   void addChunk(int key, PartWriter chunk) {
     moveTo(key);
-    file.write(key, Chunk.LABEL, 0, chunk);
+    file.write(key, Chunk.LABEL, chunk);
   }
 
   private void moveTo(int key) {
@@ -52,7 +52,7 @@ final class TextFileWriter implements AutoCloseable {
   void endBlock() {
     if (!block.isEmpty()) {
       listener.accept(block.edits());
-      file.write(blockKey, Block.LABEL, 0, block.finish());
+      file.write(blockKey, Block.LABEL, block.finish());
       block = new BlockWriter();
     }
   }

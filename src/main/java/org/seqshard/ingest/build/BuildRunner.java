@@ -41,7 +41,7 @@ public final class BuildRunner {
   /**
    * Returns the commit's changes to ranges.
    *
-   * @param parent pinned, and no older than the turn
+   * @param parent held, and no older than the turn
    */
   public CommitVersion run(BuildTurns.Turn turn, CatalogState parent, BinTask task) {
     var progress = new BuildProgress(catalog.self().getNode(), task);

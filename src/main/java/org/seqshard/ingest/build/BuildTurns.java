@@ -136,9 +136,9 @@ public final class BuildTurns {
     int splits = 0;
     while (true) {
       CatalogState state;
-      // A pin fails where the voters are out of reach, and so ends the wait.
-      try (var pin = catalog.pin()) {
-        state = pin.state();
+      // A hold fails where the voters are out of reach, and so ends the wait.
+      try (var hold = catalog.hold()) {
+        state = hold.state();
       }
       Optional<BuildRecord> running = state.build();
       boolean free =

@@ -66,8 +66,8 @@ final class Batch {
 
   /** Returns the last version made. */
   private long tryOnce() {
-    try (StateHold pin = catalog.pin()) {
-      CatalogState parent = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState parent = hold.state();
       parent.requireMigrated();
       int generation = parent.nextGeneration();
       List<Revision> built = revise(parent, generation);

@@ -57,9 +57,9 @@ public final class Coordinator {
     this.batches = batches;
     this.holders = holders;
     this.sentAfter = since.orElseGet(() -> newestAtUpload(change));
-    try (StateHold pin = catalog.pin()) {
+    try (StateHold hold = catalog.hold()) {
       this.firstSeen =
-          recordsOfNamedSamples(pin.state()).stream()
+          recordsOfNamedSamples(hold.state()).stream()
               .filter(
                   record ->
                       Math.max(record.getFromVersion(), record.getUntilVersion())
@@ -142,10 +142,10 @@ public final class Coordinator {
    * may not name it before every query would read it.
    */
   private Revision reviseNewest() {
-    try (StateHold pin = catalog.pin()) {
-      Revision shown = revise(pin.state(), 0, pin.state().nextSampleId());
+    try (StateHold hold = catalog.hold()) {
+      Revision shown = revise(hold.state(), 0, hold.state().nextSampleId());
       CatalogState committed = catalog.current();
-      if (shown.earlierOutcome().isPresent() || committed.version() == pin.state().version()) {
+      if (shown.earlierOutcome().isPresent() || committed.version() == hold.state().version()) {
         return shown;
       }
       Revision newest = revise(committed, 0, committed.nextSampleId());

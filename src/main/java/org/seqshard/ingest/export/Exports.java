@@ -31,10 +31,10 @@ public final class Exports {
       throw new SeqshardException(
           ErrorCode.OVERLOADED, "This node is busy with other exports. Try again, or try another.");
     }
-    try (StateHold pin = catalog.pin()) {
-      SampleRecord sample = pin.state().dataset().sample(name);
+    try (StateHold hold = catalog.hold()) {
+      SampleRecord sample = hold.state().dataset().sample(name);
       try (var _ = ContigRoom.of(sample.getContigs())) {
-        new StoredSample(catalog, parts, pin.state(), sample.getId()).export(region, out);
+        new StoredSample(catalog, parts, hold.state(), sample.getId()).export(region, out);
       }
     } finally {
       places.release();

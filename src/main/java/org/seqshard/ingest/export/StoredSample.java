@@ -36,7 +36,7 @@ import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
 
-/** Reads one sample of a pinned state back from the bin ranges, from any replica that answers. */
+/** Reads one sample of a held state back from the bin ranges, from any replica that answers. */
 public final class StoredSample {
   /** Some 16 Mb, or 4 MB of heap, at the default radius. */
   private static final int BINS_A_ROUND = 512;

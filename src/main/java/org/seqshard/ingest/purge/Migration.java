@@ -32,8 +32,8 @@ public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
   }
 
   private long rebuild(BuildTurns.Turn turn) {
-    try (StateHold pin = catalog.pin()) {
-      CatalogState parent = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState parent = hold.state();
       if (!parent.awaitsMigration()) {
         return parent.version();
       }
@@ -53,8 +53,8 @@ public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
 
   /** Queries get a new state a little after the node has heard of it. */
   private boolean queriesReadOldFiles() {
-    try (StateHold pin = catalog.pin()) {
-      return pin.state().awaitsMigration();
+    try (StateHold hold = catalog.hold()) {
+      return hold.state().awaitsMigration();
     } catch (SeqshardException _) {
       // Without the voters they get none.
       return false;

@@ -49,8 +49,8 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
   /** Returns the versions that it ended. */
   private List<Long> rebuild(BuildTurns.Turn turn, boolean endPins, long sinceIndex) {
     requireInTime(sinceIndex);
-    try (StateHold pin = catalog.pin()) {
-      CatalogState parent = pin.state();
+    try (StateHold hold = catalog.hold()) {
+      CatalogState parent = hold.state();
       parent.requireMigrated();
       if (parent.unpurgedSamples() == 0) {
         return List.of();
@@ -84,9 +84,9 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
 
   private PurgeReport report(List<Long> ended, SweepTask.Builder task) {
     CatalogState state;
-    // Held any longer, the pin would itself keep old files from being deleted.
-    try (StateHold pin = catalog.pin()) {
-      state = pin.state();
+    // Held any longer, the state would itself keep old files from being deleted.
+    try (StateHold hold = catalog.hold()) {
+      state = hold.state();
     }
     List<String> problems = new ArrayList<>();
     int unpurged = state.unpurgedSamples();

@@ -215,11 +215,11 @@ public final class Staging implements AutoCloseable {
 
   private TrackReceipt trackOfSample(TrackFile file, String name, Workspace workspace)
       throws IOException {
-    try (StateHold pin = catalog.pin()) {
-      SampleRecord sample = pin.state().dataset().sample(name);
+    try (StateHold hold = catalog.hold()) {
+      SampleRecord sample = hold.state().dataset().sample(name);
       try (var _ = ContigRoom.of(sample.getContigs())) {
         Directory directory =
-            new StoredSample(catalog, parts, pin.state(), sample.getId()).directory();
+            new StoredSample(catalog, parts, hold.state(), sample.getId()).directory();
         return stage(file, new Target(name, sample.getCut(), directory, List.of()), workspace);
       }
     }

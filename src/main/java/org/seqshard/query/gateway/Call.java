@@ -25,7 +25,7 @@ final class Call {
 
   private final NodeLink node;
   private final List<NeededRange> needs;
-  private final boolean relayed;
+  private final boolean delegated;
   private final Inbox events;
   private final Pipe pipe;
   private final long startNanos;
@@ -38,13 +38,13 @@ final class Call {
   private long number;
   private boolean overdue;
 
-  Call(NodeLink node, List<NeededRange> needs, boolean relayed, Inbox events, long now) {
+  Call(NodeLink node, List<NeededRange> needs, boolean delegated, Inbox events, long now) {
     this.startNanos = now;
     this.node = node;
     this.needs = needs;
-    this.relayed = relayed;
+    this.delegated = delegated;
     this.events = events;
-    this.pipe = relayed ? node.relayPipe() : node.shardPipe();
+    this.pipe = delegated ? node.sumPipe() : node.shardPipe();
   }
 
   void start(RangeWork errand) {
@@ -56,7 +56,7 @@ final class Call {
     }
     workNanos = work.getRangeNanos() * needs.size();
     // Only a light call says how busy its node is; a heavy one's estimate is too rough.
-    timed = !relayed && workNanos <= ShardService.HEAVY_NANOS && !errand.streams();
+    timed = !delegated && workNanos <= ShardService.HEAVY_NANOS && !errand.streams();
     if (timed && node.isOwn()) {
       events.add(new Due(this, request.build()));
     } else {
@@ -87,7 +87,7 @@ final class Call {
     if (answered && timed && !isLong) {
       node.delayed(endNanos - startNanos - busyNanos, now);
     } else if (!answered
-        && !relayed
+        && !delegated
         && !isLong
         && (overdue || timed)
         && now - startNanos > workNanos) {
@@ -124,8 +124,8 @@ final class Call {
   }
 
   /** Whether the node was asked to gather the ranges from their replicas, not to read them. */
-  boolean relayed() {
-    return relayed;
+  boolean delegated() {
+    return delegated;
   }
 
   long startNanos() {

@@ -54,7 +54,7 @@ public final class Gateway {
   }
 
   /** To be served beside the shard service. */
-  public BindableService relayService() {
+  public BindableService partialSumService() {
     return new PartialSumService(this);
   }
 
@@ -120,7 +120,7 @@ public final class Gateway {
         routes -> error.apply(routes, Example.find(dataset, directories)));
   }
 
-  /** For work that is itself part of a scatter: it uses no relay, and looks up no loci. */
+  /** For work that is itself part of a scatter: it uses no delegate, and looks up no loci. */
   Scatter.Context direct(Cancellation cancellation) {
     return new Scatter.Context(
         shared,

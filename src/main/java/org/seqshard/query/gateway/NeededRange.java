@@ -91,7 +91,7 @@ final class NeededRange {
 
   /** The error is null unless the call failed for this range. */
   void ended(Call call, @Nullable SeqshardException error, long now) {
-    if (calls.remove(call) && error != null && !call.relayed()) {
+    if (calls.remove(call) && error != null && !call.delegated()) {
       boolean answered = error.code() == ErrorCode.OVERLOADED || error.code() == ErrorCode.INTERNAL;
       failures.put(
           call.node(), new Failures(failures(call.node()) + 1, now, answered ? error : null));
@@ -153,7 +153,7 @@ final class NeededRange {
 
   private @Nullable Call callTo(NodeLink replica) {
     for (Call call : calls) {
-      if (!call.relayed() && call.node().equals(replica)) {
+      if (!call.delegated() && call.node().equals(replica)) {
         return call;
       }
     }

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Peer;
-import org.seqshard.wire.RelayGrpc;
+import org.seqshard.wire.PartialSumGrpc;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardGrpc;
 import org.seqshard.wire.ShardRequest;
@@ -29,7 +29,7 @@ final class NodeLink implements Peer.Line {
   private final BooleanSupplier upInCatalog;
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
-  private @Nullable Pipe relayPipe;
+  private @Nullable Pipe sumPipe;
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
   NodeLink(
@@ -73,11 +73,11 @@ final class NodeLink implements Peer.Line {
     return pipe;
   }
 
-  synchronized Pipe relayPipe() {
-    if (relayPipe == null || relayPipe.broken()) {
-      relayPipe = new Pipe(this, RelayGrpc.newStub(network.channel(peer.name()))::gather);
+  synchronized Pipe sumPipe() {
+    if (sumPipe == null || sumPipe.broken()) {
+      sumPipe = new Pipe(this, PartialSumGrpc.newStub(network.channel(peer.name()))::gather);
     }
-    return relayPipe;
+    return sumPipe;
   }
 
   /** Whether a call would need no handshake, nor wait for one. */
@@ -186,6 +186,6 @@ final class NodeLink implements Peer.Line {
   @Override
   public synchronized void abandon() {
     handshakes.ended(this);
-    Stream.of(shardPipe, relayPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
+    Stream.of(shardPipe, sumPipe).filter(Objects::nonNull).forEach(Pipe::abandon);
   }
 }

@@ -11,8 +11,8 @@ import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.shard.Conversation;
 import org.seqshard.query.shard.Replies;
 import org.seqshard.query.shard.Totals;
+import org.seqshard.wire.PartialSumGrpc;
 import org.seqshard.wire.RangeRead;
-import org.seqshard.wire.RelayGrpc;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardAsk;
 import org.seqshard.wire.ShardReply;
@@ -20,9 +20,9 @@ import org.seqshard.wire.ShardRequest;
 
 /**
  * An inner node of the merge tree. Its reply lists the ranges that it summed, and the gateway reads
- * any others itself, so a relay that is stale, slow or dead costs only time.
+ * any others itself, so a delegate that is stale, slow or dead costs only time.
  */
-final class PartialSumService extends RelayGrpc.RelayImplBase {
+final class PartialSumService extends PartialSumGrpc.PartialSumImplBase {
   private final Gateway gateway;
 
   PartialSumService(Gateway gateway) {

@@ -297,7 +297,7 @@ final class Scatter implements AutoCloseable {
         : context.unavailable.apply(missing);
   }
 
-  private void launch(boolean mayRelay, long now) {
+  private void launch(boolean mayDelegate, long now) {
     List<NeededRange> waiting = open.values().stream().filter(NeededRange::wantsCall).toList();
     if (waiting.isEmpty()) {
       return;
@@ -305,7 +305,7 @@ final class Scatter implements AutoCloseable {
     var byNode =
         new ArrayList<>(
             ReplicaChoice.assign(waiting, errand.work().getRangeNanos(), now).entrySet());
-    if (mayRelay && byNode.size() > context.maxFanOut) {
+    if (mayDelegate && byNode.size() > context.maxFanOut) {
       for (var group : Lists.partition(byNode, (int) Math.ceil(Math.sqrt(byNode.size())))) {
         List<NeededRange> needs = group.stream().flatMap(node -> node.getValue().stream()).toList();
         start(new Call(group.getFirst().getKey(), needs, true, events, now));

@@ -48,12 +48,12 @@ final class Stragglers {
       long ownShare = ESTIMATES_ALLOWED * Math.max(0, call.workNanos() - paceWorkNanos);
       return Math.max(usual.patienceNanos(), paceNanos * 3 / 2) + ownShare;
     }
-    return isWide() || call.isLong() || call.relayed() ? Long.MAX_VALUE : expectedNanos(call);
+    return isWide() || call.isLong() || call.delegated() ? Long.MAX_VALUE : expectedNanos(call);
   }
 
   /** The age at which it is worth asking whether the call's node is alive. */
   long pingNanos(Call call) {
-    long alone = (isWide() || call.relayed() ? WIDE_FACTOR : 1) * expectedNanos(call);
+    long alone = (isWide() || call.delegated() ? WIDE_FACTOR : 1) * expectedNanos(call);
     return Math.min(Math.min(alone, hedgeNanos(call)), Timing.LONGEST_QUIET);
   }
 

@@ -35,9 +35,9 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     exchange.sendJson(ClusterStatus.of(catalog.current(), reports, quorum));
   }
 
-  /** Whether a query could pin a version now. */
+  /** Whether a query could hold a version now. */
   static boolean hasQuorum(Catalog catalog) {
-    try (StateHold _ = catalog.pin()) {
+    try (StateHold _ = catalog.hold()) {
       return true;
     } catch (SeqshardException _) {
       return false;

@@ -19,8 +19,8 @@ public record NameRoutes(Catalog catalog) {
   }
 
   private void names(Exchange exchange) throws IOException {
-    try (StateHold pin = catalog.pin()) {
-      Dataset dataset = pin.state().dataset();
+    try (StateHold hold = catalog.hold()) {
+      Dataset dataset = hold.state().dataset();
       exchange.sendJson(
           new Names(
               dataset.version(),

@@ -33,7 +33,7 @@ import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
 
-/** Admits a query, pins its version, runs it and writes its answer. */
+/** Admits a query, holds its version, runs it and writes its answer. */
 public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission admission) {
   private static final long USUAL_TIMEOUT_SECONDS = 600;
   private static final long LONGEST_TIMEOUT_SECONDS = 86_400;
@@ -61,8 +61,8 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
       exchange.note("sql", shown);
-      try (StateHold pin = pin(exchange);
-          LocusEngine engine = engine(pin.state(), exchange, search, ticket)) {
+      try (StateHold hold = hold(exchange);
+          LocusEngine engine = engine(hold.state(), exchange, search, ticket)) {
         Result result = sql.run(query, engine, exchange.cancellation());
         try (RowSource _ = result.rows()) {
           format.check(result.headings());
@@ -86,10 +86,10 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     return Bytes.concat(start, exchange.body());
   }
 
-  private StateHold pin(Exchange exchange) {
+  private StateHold hold(Exchange exchange) {
     try {
       exchange.caller().requireConfirmed();
-      return catalog.pin();
+      return catalog.hold();
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.NO_QUORUM) {
         engines.gateway().requireReachable(catalog.current(), exchange.age());

@@ -64,7 +64,7 @@ public record UserRoutes(Catalog catalog) {
   /** A node cut off from the voters goes by the users that it last knew, and is not sure. */
   private <T> T find(BiFunction<CatalogState, Boolean, Optional<T>> lookUp) {
     Optional<T> found;
-    try (StateHold newest = catalog.pin()) {
+    try (StateHold newest = catalog.hold()) {
       found = lookUp.apply(newest.state(), true);
     } catch (SeqshardException outOfTouch) {
       found = lookUp.apply(catalog.current(), false);
@@ -81,9 +81,9 @@ public record UserRoutes(Catalog catalog) {
   }
 
   private void list(Exchange exchange) throws IOException {
-    try (StateHold pin = catalog.pin()) {
+    try (StateHold hold = catalog.hold()) {
       exchange.sendJson(
-          pin.state().head().getUsersMap().values().stream()
+          hold.state().head().getUsersMap().values().stream()
               .map(UserRoutes::describe)
               .sorted(Comparator.comparing(User::name))
               .toList());

@@ -31,8 +31,8 @@ public record VersionRoutes(Catalog catalog) {
   }
 
   private void list(Exchange exchange) throws IOException {
-    try (StateHold pin = catalog.pin()) {
-      CatalogHead head = pin.state().head();
+    try (StateHold hold = catalog.hold()) {
+      CatalogHead head = hold.state().head();
       exchange.sendJson(
           new Versions(
               head.getKeepVersions(),
@@ -69,7 +69,7 @@ public record VersionRoutes(Catalog catalog) {
 
   private void pin(Exchange exchange) throws IOException {
     var request = PinVersion.newBuilder().setName(exchange.required("name"));
-    try (StateHold newest = catalog.pin()) {
+    try (StateHold newest = catalog.hold()) {
       request.setVersion(
           exchange.number("version", 0, Long.MAX_VALUE).orElse(newest.state().version()));
     }

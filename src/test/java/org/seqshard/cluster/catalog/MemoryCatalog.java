@@ -28,10 +28,10 @@ public final class MemoryCatalog {
   private final Map<String, CompletableFuture<Void>> pauses = new ConcurrentHashMap<>();
   private final List<Consumer<CatalogState>> listeners = new ArrayList<>();
   private final Map<String, Duration> down = new HashMap<>();
-  private final Queue<Long> pinned = new PriorityQueue<>();
+  private final Queue<Long> held = new PriorityQueue<>();
   private CatalogState state;
 
-  /** Gives the state that pins show, which in a real cluster lags behind the newest. */
+  /** Gives the state that holds show, which in a real cluster lags behind the newest. */
   public volatile UnaryOperator<CatalogState> shown = UnaryOperator.identity();
 
   public volatile Consumer<Command.Builder> beforeSubmit = _ -> {};
@@ -108,17 +108,17 @@ public final class MemoryCatalog {
     }
 
     @Override
-    public StateHold pin() {
+    public StateHold hold() {
       synchronized (MemoryCatalog.this) {
         long index = state.index();
-        pinned.add(index);
+        held.add(index);
         return new StateHold(shown.apply(state), () -> release(index));
       }
     }
 
     private void release(long index) {
       synchronized (MemoryCatalog.this) {
-        pinned.remove(index);
+        held.remove(index);
       }
     }
 
@@ -143,7 +143,7 @@ public final class MemoryCatalog {
     @Override
     public long oldestIndexInUse() {
       synchronized (MemoryCatalog.this) {
-        return pinned.isEmpty() ? state.index() : pinned.element();
+        return held.isEmpty() ? state.index() : held.element();
       }
     }
 

@@ -35,7 +35,7 @@ class MergeTreeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void countsThroughRelaysEqualTheReference(int deadNodes) {
+  void countsThroughDelegatesEqualTheReference(int deadNodes) {
     List<SampleInput> samples = new Cohort(CohortSpec.related(1, 30_000)).samples(0, 4);
     try (var cluster = new LoadCluster(folder, NODES, LoadCluster.SETTINGS)) {
       var _ = cluster.load(samples);

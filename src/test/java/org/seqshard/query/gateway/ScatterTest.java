@@ -65,8 +65,8 @@ class ScatterTest {
   }
 
   @Test
-  void rangesOfAFailedRelayAreReadDirectly() {
-    // No fake node serves as a relay, so every relayed call fails.
+  void rangesOfAFailedDelegateAreReadDirectly() {
+    // No fake node serves as a delegate, so every delegated call fails.
     assertEquals(each(List.of(0)), partsByRange(routesWithOneGoodReplica(4), true, 1));
   }
 

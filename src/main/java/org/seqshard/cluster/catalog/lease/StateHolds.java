@@ -16,7 +16,9 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Forecast;
 
-/** Hands out pins, and makes a query wait in the rare moments that no lease covers. Thread-safe. */
+/**
+ * Hands out holds, and makes a query wait in the rare moments that no lease covers. Thread-safe.
+ */
 public final class StateHolds {
   private static final long RETRY_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -25,7 +27,7 @@ public final class StateHolds {
 
   private final long origin;
   private final Leases leases = new Leases();
-  private final SortedMultiset<Long> pinned = TreeMultiset.create();
+  private final SortedMultiset<Long> held = TreeMultiset.create();
   private final Runnable askVoters;
   private final BooleanSupplier expectsNews;
   private final Clock clock;
@@ -64,8 +66,8 @@ public final class StateHolds {
     oldestWithFiles = Math.max(oldestWithFiles, index);
   }
 
-  /** A pin on this epoch or a later one. Throws NO_QUORUM, at once if the last try did too. */
-  public synchronized StateHold pin(long epoch, long patienceNanos) {
+  /** A hold on this epoch or a later one. Throws NO_QUORUM, at once if the last try did too. */
+  public synchronized StateHold hold(long epoch, long patienceNanos) {
     var wait = new Wait(epoch, patienceNanos);
     while (true) {
       StateHold hold = wait.poll();
@@ -76,7 +78,7 @@ public final class StateHolds {
     }
   }
 
-  /** What {@link #pin} does, in steps that never block. */
+  /** What {@link #hold} does, in steps that never block. */
   public final class Wait {
     private final long epoch;
     private final long patienceNanos;
@@ -91,7 +93,7 @@ public final class StateHolds {
       this.patienceNanos = patienceNanos;
     }
 
-    /** Null if there is no pin yet. */
+    /** Null if there is no hold yet. */
     public @Nullable StateHold poll() {
       synchronized (StateHolds.this) {
         long now = now();
@@ -137,7 +139,7 @@ public final class StateHolds {
     }
   }
 
-  /** Whether a pin could be had now. Unlike a pin, this never troubles the voters. */
+  /** Whether a hold could be had now. Unlike a hold, this never troubles the voters. */
   public synchronized boolean isReady() {
     long now = now();
     return leases.readable(now, now).isPresent();
@@ -153,7 +155,7 @@ public final class StateHolds {
   }
 
   private StateHold hold(CatalogState state) {
-    pinned.add(state.index());
+    held.add(state.index());
     var open = new AtomicBoolean(true);
     return new StateHold(
         state,
@@ -165,14 +167,14 @@ public final class StateHolds {
   }
 
   private synchronized void release(long index) {
-    pinned.remove(index);
+    held.remove(index);
   }
 
-  /** The oldest index that is pinned here or could still be; 0 before the first state. */
+  /** The oldest index that is held here or could still be; 0 before the first state. */
   public synchronized long oldestIndex() {
     List<CatalogState> states = leases.states();
-    long pinnable = states.isEmpty() ? 0 : states.getFirst().index();
-    return pinned.isEmpty() ? pinnable : Math.min(pinnable, pinned.elementSet().first());
+    long holdable = states.isEmpty() ? 0 : states.getFirst().index();
+    return held.isEmpty() ? holdable : Math.min(holdable, held.elementSet().first());
   }
 
   /** The voters of every state that may still be read. */

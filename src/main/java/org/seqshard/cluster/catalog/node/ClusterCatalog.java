@@ -113,7 +113,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   }
 
   /**
-   * Returns once this run has joined, a pin can be had, and the cluster has its voters, so that it
+   * Returns once this run has joined, a hold can be had, and the cluster has its voters, so that it
    * can bear a fault. Waits for as long as the catalog has no majority.
    */
   public void join() {
@@ -128,7 +128,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     await("to join", () -> joiner.isIn(joiner.join()));
     keeper.goOnWithoutLostVoters(false);
     peerService.startForecasts();
-    history.onChange(watch.pins()::learn);
+    history.onChange(watch.holds()::learn);
     history.onChange(watch::noteNewRuns);
     joined = true;
     watch.keepLeases();
@@ -138,7 +138,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     await(
         "for the voters",
         () ->
-            watch.pins().isReady() && (canBearAFault(index) || settling.isPast(Timing.LONG_CALL)));
+            watch.holds().isReady() && (canBearAFault(index) || settling.isPast(Timing.LONG_CALL)));
   }
 
   private boolean hasState() {
@@ -205,13 +205,13 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
-  public StateHold pin() {
+  public StateHold hold() {
     if (!joined || closed) {
       throw new SeqshardException(
           ErrorCode.NO_QUORUM,
           "This node is starting or stopping, or waits for the catalog's voters. Try another node.");
     }
-    return watch.pin(0);
+    return watch.hold(0);
   }
 
   @Override
@@ -234,7 +234,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public long oldestIndexInUse() {
-    return Math.min(watch.hearing().liveness().oldestIndexInUse(), watch.pins().oldestIndex());
+    return Math.min(watch.hearing().liveness().oldestIndexInUse(), watch.holds().oldestIndex());
   }
 
   @Override

@@ -93,7 +93,7 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
   private void greet(GlanceRequest request) {
     requireCluster(request.getCluster());
     if (request.getEpoch() > history.known().map(CatalogState::epoch).orElse(0L)) {
-      if (watch.pins().isReady()) {
+      if (watch.holds().isReady()) {
         watch.hurry();
       } else {
         follower.heard(request.getCaller(), request.getIndex());

@@ -78,7 +78,7 @@ final class Submitter {
     var backoff = new Backoff();
     while (true) {
       try {
-        watch.pin(epoch).close();
+        watch.hold(epoch).close();
         return;
       } catch (SeqshardException e) {
         if (e.code() != ErrorCode.NO_QUORUM || isOver(backoff, patience)) {
@@ -185,7 +185,7 @@ final class Submitter {
         Stream.concat(watch.hearing().leader().stream(), state.voters().stream())
             .distinct()
             .toList();
-    return watch.pins().isReady() ? all.stream().filter(up).toList() : all;
+    return watch.holds().isReady() ? all.stream().filter(up).toList() : all;
   }
 
   /** The action, run now and then, is to get the changes on their way. */

@@ -13,7 +13,7 @@ import org.seqshard.wire.GlanceReply;
 /** What this node makes of the voters' replies, however they reach it. Thread-safe. */
 final class VoterReplies {
   private final History history;
-  private final StateHolds pins;
+  private final StateHolds holds;
   private final Liveness liveness;
   private final Reports reports = new Reports();
   private final Clock clock;
@@ -21,9 +21,9 @@ final class VoterReplies {
   private volatile @Nullable String leader;
   private volatile long settledIndex;
 
-  VoterReplies(History history, StateHolds pins, Network network) {
+  VoterReplies(History history, StateHolds holds, Network network) {
     this.history = history;
-    this.pins = pins;
+    this.holds = holds;
     this.clock = network.clock();
     this.heardNanos = clock.listened();
     this.liveness = new Liveness(clock::rawNanos, node -> network.health().of(node).returned());
@@ -37,8 +37,8 @@ final class VoterReplies {
         settledIndex = reply.getSettledIndex();
       }
       if (reply.hasForecast()) {
-        pins.requireIndex(reply.getOldestIndexInUse());
-        pins.hear(report.voter(), reply.getForecast(), report.spoken());
+        holds.requireIndex(reply.getOldestIndexInUse());
+        holds.hear(report.voter(), reply.getForecast(), report.spoken());
       }
     }
     liveness.review(reports, history.current());

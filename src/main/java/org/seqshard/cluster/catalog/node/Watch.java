@@ -33,7 +33,7 @@ final class Watch {
   private final VoterCalls lines;
   private final Network network;
   private final Clock clock;
-  private final StateHolds pins;
+  private final StateHolds holds;
   private final VoterReplies hearing;
   private final Relays relays;
   private final Sightings callers = new Sightings();
@@ -52,18 +52,18 @@ final class Watch {
     this.clock = network.clock();
     this.roundNanos = clock.rawNanos();
     this.lines = new VoterCalls(network);
-    this.pins = new StateHolds(this::hurry, this::expectsNews, clock);
-    this.hearing = new VoterReplies(history, pins, network);
+    this.holds = new StateHolds(this::hurry, this::expectsNews, clock);
+    this.hearing = new VoterReplies(history, holds, network);
     var random = new SplittableRandom(network.random().nextLong());
     this.relays = new Relays(self.getNode(), clock::listened, lines::isOpening, random);
   }
 
-  StateHolds pins() {
-    return pins;
+  StateHolds holds() {
+    return holds;
   }
 
-  StateHold pin(long epoch) {
-    return pins.pin(epoch, Pace.of(history.current()).patienceNanos());
+  StateHold hold(long epoch) {
+    return holds.hold(epoch, Pace.of(history.current()).patienceNanos());
   }
 
   private boolean expectsNews() {
@@ -164,7 +164,7 @@ final class Watch {
     List<String> through = relays.ask(state, mayRelay(state));
     if (through.isEmpty()) {
       Set<String> voters = new HashSet<>(state.voters());
-      voters.addAll(pins.voters());
+      voters.addAll(holds.voters());
       lines.retain(voters);
       shuffled(voters).forEach(voter -> glance(voter, request, known));
     } else {
@@ -181,7 +181,8 @@ final class Watch {
   }
 
   private GlanceRequest request(CatalogState state, Set<Long> knownDigests) {
-    var own = Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(pins.oldestIndex());
+    var own =
+        Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(holds.oldestIndex());
     return GlanceRequest.newBuilder()
         .setCluster(state.head().getCluster())
         .setCaller(self.getNode())

@@ -198,8 +198,8 @@ public final class Roster {
 
   /** Waits until the last change is shown, or two majorities that do not meet could give leases. */
   private void setVoters(Seat leader, CatalogState state, Set<String> voters) {
-    try (StateHold pin = catalog.pin()) {
-      if (pin.state().voters().equals(state.voters())) {
+    try (StateHold hold = catalog.hold()) {
+      if (hold.state().voters().equals(state.voters())) {
         var change = SetVoters.newBuilder().setParentEpoch(state.epoch()).addAllVoters(voters);
         var command = Command.newBuilder().setId(Ids.draw());
         if (await(leader.submit(command.setSetVoters(change).build())).getRefusal().isEmpty()) {

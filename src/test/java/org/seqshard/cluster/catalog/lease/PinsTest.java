@@ -21,13 +21,13 @@ class PinsTest {
   @CsvSource({"0, 0, 5", "0, 8, 8", "0, 99, 13", "20, 0, 25"})
   void queryWaitsLongerWhileNewsIsOnItsWayOrCouldNotBeHeard(
       int deafWaits, int hopefulWaits, int waits) {
-    var pins =
+    var holds =
         new StateHolds(
             () -> asks++,
             () -> asks < hopefulWaits,
             new SteppedClock(() -> Math.max(0, readings++ - deafWaits) * SECOND));
 
-    var error = assertThrows(SeqshardException.class, () -> pins.pin(0, 4 * SECOND));
+    var error = assertThrows(SeqshardException.class, () -> holds.hold(0, 4 * SECOND));
 
     assertEquals(ErrorCode.NO_QUORUM, error.code());
     assertEquals(waits, asks);

@@ -215,8 +215,8 @@ final class Nodes implements AutoCloseable {
   }
 
   long read(int node) {
-    try (StateHold pin = at(node).pin()) {
-      return pin.state().version();
+    try (StateHold hold = at(node).hold()) {
+      return hold.state().version();
     }
   }
 

@@ -123,8 +123,8 @@ class RandomFaultsTest {
         .find(node)
         .ifPresent(
             catalog -> {
-              try (StateHold pin = catalog.pin()) {
-                check(before, pin.state().version());
+              try (StateHold hold = catalog.hold()) {
+                check(before, hold.state().version());
               } catch (SeqshardException _) {
                 // Refusing is always allowed.
               }

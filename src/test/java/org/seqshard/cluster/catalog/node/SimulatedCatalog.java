@@ -26,7 +26,7 @@ public final class SimulatedCatalog {
     var service = new NewsService(history, follower, watch, machine, Runnable::run);
     machine.serve(service);
     service.startForecasts();
-    history.onChange(watch.pins()::learn);
+    history.onChange(watch.holds()::learn);
     history.onChange(watch::noteNewRuns);
     watch.keepLeases();
     machine.after(machine.random().nextLong(Pace.of(state).renewalNanos()), watch::beat);
@@ -41,11 +41,11 @@ public final class SimulatedCatalog {
   }
 
   public boolean isReady() {
-    return watch.pins().isReady();
+    return watch.holds().isReady();
   }
 
-  public void pin(Consumer<StateHold> then, Consumer<SeqshardException> failed) {
-    poll(watch.pins().new Wait(0, Pace.of(history.current()).patienceNanos()), then, failed);
+  public void hold(Consumer<StateHold> then, Consumer<SeqshardException> failed) {
+    poll(watch.holds().new Wait(0, Pace.of(history.current()).patienceNanos()), then, failed);
   }
 
   private void poll(

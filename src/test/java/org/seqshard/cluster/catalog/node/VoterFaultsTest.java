@@ -277,12 +277,12 @@ class VoterFaultsTest {
       nodes.kill(5, 12);
       nodes.isolate(6);
       int[] rest = IntStream.range(0, 12).filter(node -> node != 5 && node != 6).toArray();
-      try (StateHold pin = nodes.at(11).pin()) {
+      try (StateHold hold = nodes.at(11).hold()) {
         assertAllRead(nodes.commit(10), nodes, rest);
         var catalog = nodes.at(9);
         await(() -> IntStream.of(5, 6, 12).mapToObj(nodes::name).noneMatch(catalog::isUp));
         assertTrue(Arrays.stream(rest).mapToObj(nodes::name).allMatch(catalog::isUp));
-        assertTrue(nodes.at(0).oldestIndexInUse() <= pin.state().index());
+        assertTrue(nodes.at(0).oldestIndexInUse() <= hold.state().index());
         assertNoQuorum(nodes, 6);
       }
     }
@@ -308,10 +308,10 @@ class VoterFaultsTest {
   @Test
   void pinOnOneNodeHoldsBackCleanUpOnAnother() {
     try (var nodes = new Nodes(root, 2)) {
-      try (StateHold pin = nodes.at(1).pin()) {
+      try (StateHold hold = nodes.at(1).hold()) {
         nodes.commit(0);
         nodes.commit(0);
-        assertTrue(nodes.at(0).oldestIndexInUse() <= pin.state().index());
+        assertTrue(nodes.at(0).oldestIndexInUse() <= hold.state().index());
       }
       await(() -> nodes.at(0).oldestIndexInUse() == nodes.at(0).current().index());
     }

@@ -39,7 +39,7 @@ class WatchTest {
 
   private long patiencesUntilRefusal() {
     long began = now;
-    var wait = watch.pins().new Wait(0, PACE.patienceNanos());
+    var wait = watch.holds().new Wait(0, PACE.patienceNanos());
     assertThrows(
         SeqshardException.class,
         () -> {
