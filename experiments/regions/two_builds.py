@@ -34,13 +34,17 @@ class Node:
     def __init__(self, launcher, name, its_port):
         self.launcher, self.port = launcher, its_port
         self.home = pathlib.Path(folder) / name
-        self.run("up", "--nodes=1", "--copies=1", f"--port={its_port}", f"--dir={self.home}/cluster")
+        self.run(
+            "up", "--nodes=1", "--copies=1", f"--port={its_port}", f"--dir={self.home}/cluster"
+        )
         self.pid = next(self.home.glob("cluster/*.pid")).read_text().strip()
         self.token = next(self.home.glob("cluster/*token*")).read_text().strip()
 
     def run(self, *arguments):
         environment = os.environ | {"SEQSHARD_HOME": str(self.home)}
-        subprocess.run([self.launcher, *arguments], env=environment, check=True, capture_output=True)
+        subprocess.run(
+            [self.launcher, *arguments], env=environment, check=True, capture_output=True
+        )
 
     def seconds(self):
         fields = pathlib.Path(f"/proc/{self.pid}/stat").read_text().split()

@@ -31,14 +31,18 @@ def drawn(number, letters):
 
 def count(some, mismatches, more="", key="motif"):
     listed = "', '".join(some)
-    return (f"SELECT {key}, count(*) FROM matches WHERE motif IN ('{listed}')"
-            f" AND mismatches <= {mismatches} {more} GROUP BY {key}")
+    return (
+        f"SELECT {key}, count(*) FROM matches WHERE motif IN ('{listed}')"
+        f" AND mismatches <= {mismatches} {more} GROUP BY {key}"
+    )
 
 
 def batch(number):
-    listed = "', '".join(motifs[8 + number % 60 * 10_000:][:10_000])
-    return ("SELECT motif, sample, chrom, chrom_start, strand FROM matches"
-            f" WHERE motif IN ('{listed}') AND mismatches <= 2")
+    listed = "', '".join(motifs[8 + number % 60 * 10_000 :][:10_000])
+    return (
+        "SELECT motif, sample, chrom, chrom_start, strand FROM matches"
+        f" WHERE motif IN ('{listed}') AND mismatches <= 2"
+    )
 
 
 PAM = "AND pam = 'NGG'"
@@ -67,7 +71,9 @@ for case in cases:
     asked = 0
     cpu, began = cpu_ms(), time.time()
     while asked % 8 or time.time() < began + float(seconds):
-        node.request("POST", "/v1/query?search=" + (search or "auto"), QUERIES[name](asked), headers)
+        node.request(
+            "POST", "/v1/query?search=" + (search or "auto"), QUERIES[name](asked), headers
+        )
         reply = node.getresponse()
         answer = reply.read()
         assert reply.status == 200, answer
