@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
-  private static final int TICKS_A_PROBE = 5;
+  private static final int TICKS_A_PROBE = 1;
 
   private final Runnable probe;
   private final int mostTicks;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 final class HungDisk {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration TICK = Duration.ofSeconds(1);
-  private static final int HUNG_SECONDS = 30;
+  private static final int HUNG_SECONDS = 25;
 
   private HungDisk() {}
 

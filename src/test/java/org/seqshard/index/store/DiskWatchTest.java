@@ -18,7 +18,7 @@ class DiskWatchTest {
     while (watch.tick()) {
       ticks++;
     }
-    assertEquals(35, ticks);
+    assertEquals(31, ticks);
 
     answers.release();
     assertTrue(Patience.await(Duration.ofMinutes(1), watch::tick));
