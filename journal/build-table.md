@@ -40,6 +40,8 @@ Staged suffixes moved from scratch space into the node's store, so that they are
 - With a node of ten failing every 30 s, a build of 200 s took twice as long. A finished task had been copied to a second node once, and two faults minutes apart took both. A keeper that fails is now replaced, with the results of all stages. Ten seeds then took 1.20 to 1.56 times as long, nine of them under 1.5; the test runs the first three.
 - A build of 800 genomes on 100 machines stood at 427 of 428 copies for minutes after a node was killed, and never committed. Its logs were lost, so the cause is inferred. The simulation shows two ways to it: the commit waited for every replica that repairs added meanwhile (22 s for 4 among twelve nodes, ending only when every node had a copy), and a stuck copy was allowed 1 s a megabyte (589 s for 500 MB). It now waits for each row once, and for at most a minute without headway.
 
+The harness then found what the simulation cannot, since its catalog is always in reach. With the link between the leader and one of five nodes cut, two loads waited 68 s. That run's logs were lost, but a test showed that such a node could make no catalog entry, while it still counted as up and so would keep its turn at the build. It now has another voter pass its commands on.
+
 ## Slow machines
 
 On 100 machines whose speeds differed two to three times, half of a stage's 200 tasks were done at 198 s, and at 310 s nearly all nodes were idle. Only a range's three replicas could take its task, and those are often the same three for all of their ranges. The simulation has 45 nodes that are one to three times as slow as the fastest, and gives the bins' time over that of a perfect share, for three seeds:

@@ -86,7 +86,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     follower = new Follower(name, history, peers, applier);
     discovery = new Discovery(config, history, follower);
     watch = new Watch(self(), history, follower, peers);
-    submitter = new Submitter(history, follower, watch, peers, () -> closed);
+    submitter = new Submitter(name, history, follower, watch, peers, () -> closed);
     joiner = new Joiner(record, history, submitter, hasFile);
     voter = new Voter(name, folder.seats(), peers, history);
     regrouping = new Regrouping(name, voter, peers);

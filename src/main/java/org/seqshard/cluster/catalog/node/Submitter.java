@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,13 +32,21 @@ final class Submitter {
   private static final Duration PROMPT_EVERY = Duration.ofMillis(50);
   private static final long SLOWEST_BYTES_PER_MILLI = 1_000;
 
+  private final String self;
   private final History history;
   private final Follower follower;
   private final Watch watch;
   private final Peers peers;
   private final BooleanSupplier stopped;
 
-  Submitter(History history, Follower follower, Watch watch, Peers peers, BooleanSupplier stopped) {
+  Submitter(
+      String self,
+      History history,
+      Follower follower,
+      Watch watch,
+      Peers peers,
+      BooleanSupplier stopped) {
+    this.self = self;
     this.history = history;
     this.follower = follower;
     this.watch = watch;
@@ -100,15 +109,15 @@ final class Submitter {
     var backoff = new Backoff();
     while (true) {
       String trouble = "";
-      List<String> relays = watch.relays(history.current());
-      for (String target : relays.isEmpty() ? voters() : relays) {
+      for (Route route : routes()) {
+        String target = route.node();
         Duration timeout = backoff.timeout().plusMillis(transferMillis);
         try {
           return fetched(
               target,
-              relays.isEmpty()
-                  ? askVoter(target, command, timeout)
-                  : askRelay(target, command, timeout));
+              route.relayed()
+                  ? askRelay(target, command, timeout)
+                  : askVoter(target, command, timeout));
         } catch (SeqshardException e) {
           trouble = e.getMessage();
         }
@@ -119,6 +128,36 @@ final class Submitter {
       }
       backoff.pause();
     }
+  }
+
+  private record Route(String node, boolean relayed) {}
+
+  /**
+   * A node without relays asks the voters. If one is silent to it, it may be the leader behind a
+   * cut link, so another is then asked to pass the command on.
+   */
+  private List<Route> routes() {
+    List<String> relays = watch.relays(history.current());
+    if (!relays.isEmpty()) {
+      return relays.stream().map(relay -> new Route(relay, true)).toList();
+    }
+    List<String> heard = new ArrayList<>(voters());
+    List<String> silent =
+        heard.stream()
+            .filter(voter -> peers.health().of(voter).isSilent(peers.clock().nanos()))
+            .toList();
+    heard.removeAll(silent);
+    List<Route> routes = new ArrayList<>();
+    heard.forEach(voter -> routes.add(new Route(voter, false)));
+    if (!silent.isEmpty()) {
+      // Not this node, which would only try the cut link again.
+      heard.stream()
+          .filter(voter -> !voter.equals(self))
+          .limit(1)
+          .forEach(voter -> routes.add(new Route(voter, true)));
+    }
+    silent.forEach(voter -> routes.add(new Route(voter, false)));
+    return routes;
   }
 
   private CompletableFuture<Receipt> askVoter(String voter, Command command, Duration timeout) {

@@ -63,6 +63,18 @@ class VoterFaultsTest {
   }
 
   @Test
+  void nodeThatIsCutFromTheLeaderAloneCanStillCommit() {
+    try (var nodes = new Nodes(root, 3)) {
+      int leader = nodes.leader();
+      int cut = (leader + 1) % 3;
+      nodes.cutOneWay(cut, leader);
+      nodes.cutOneWay(leader, cut);
+
+      assertEquals(1, nodes.commit(cut));
+    }
+  }
+
+  @Test
   void rolledBackVoterCannotEraseVersionsWithALaggingOne() throws IOException {
     try (var nodes = new Nodes(root, 3)) {
       nodes.kill(1);
