@@ -1,4 +1,4 @@
-# The first run of human-sized cohorts on the new index
+# Human-sized cohorts on the new index
 
 ## Why a rehearsal
 
@@ -37,7 +37,7 @@ Three files of 320 MB were to go to 99 replicas. Under traffic a node sends 8 MB
 
 ### The promoters' section was ten times its estimate
 
-Promoters are 2% of the text, and their plain entries were 2.7% of all. Their variant entries were 25%, 527 of 2,092 MB, and the next 800 samples added 960 MB. It is meant to lie on every node, so it caused the large files above, and took the memory of everything else. A 50 Mb genome has hardly a promoter inside a satellite.
+Promoters are 2% of the text, and their plain entries were 2.7% of all. Their variant entries were 25%, 527 of 2,092 MB, and the next 800 samples added 960 MB. It is meant to lie on every node, so it caused the large files above, and took the memory of everything else. We suspected promoters inside satellites. The cause was the tiler again, which followed wrong copies of an array and so made an edit every 50 bases; see [sections](sections.md).
 
 | one copy of 200 genomes | GB |
 | --- | --- |
@@ -58,3 +58,27 @@ Traffic ran on the 200 samples while the other build went on, at 250 a second, w
 | repeats in genes | 145 | 491 |
 
 Nodes were 72% idle, but had 200 to 600 major page faults a second: each held 2.9 GB and had 2.4 GB of cache, which the build's files kept flushing. A seek's first touch of its buckets was a quarter of all CPU.
+
+21,240 counts were compared with the samples' text, and none was wrong.
+
+## The second run, at `e384cf2`
+
+Between the runs the tiler and the marks were bounded in satellites, nodes passed templates to each other, a core got four bin ranges in place of two, idle nodes took over long tasks, and copies were made to end. These came together, so the run does not say what each gained; their own entries have smaller trials. It also had 125 machines, and nine senders of 100 genomes. [Scaling](../docs/scaling.md) has its figures.
+
+| | first run | second |
+| --- | --- | --- |
+| uploads | 1,000 in 440 s | 900 in 250 s |
+| bins of 800 genomes, in one build | over 523 s on 100 cores | 105 s on 125 |
+| the whole load | no commit in 30 minutes | 627 s |
+| the promoters' variant entries | 527 MB at 200 genomes | 100 MB at 900 |
+| text | 4.3 GB at 200 | 8.0 GB at 900 |
+
+A genome now costs some 14 s of a node to stage and 16 to build, so 400 cores need 11 minutes for 9,000, before merges and the first build. That is arithmetic, not a measurement: no load of more than two builds has run at this size.
+
+## What stands between this and the full size
+
+1. **A template under traffic.** The hourly sender made no progress from 1:00 to 3:50. Its first four copies go at 8 MB/s, and once one had arrived, 28 of its 32 streams queued on the few nodes that had it, whose links then also had to pass the template on. Every load sends its own, though the cluster already stores that text. Letting templates pass at full speed would lift the p99; coding against a template that nodes keep between loads would avoid the transfer.
+2. **Memory.** A node had half as many bytes of files again as it could cache, and the full size will be much the same. Single-copy censuses in genes, which call some 30 nodes, had a p99 of 300 ms against 120 in promoters.
+3. **The minutes after a cohort turns deep.** The commit does not wait for the promoters' sections to reach every node: 35 s later they had 18 and 46 replicas of 125. The first minute of the traffic had twice the p99 of the last, and more.
+4. **One cut of a node cost two windows of 450 to 480 ms,** and a second cut nothing. We did not find out why.
+5. **`bench costs` printed nothing in 130 s** at this size, so a repeat's CPU at 3 Gb is not measured.

@@ -4,7 +4,7 @@
 
 At first a request for 100 machines gave 70, one of which was lent to the fault runs, so the first
 design was measured on 69. The second ran on 25, 100, 400 and 960, and at last on 995; the limit of
-1,000 machines had to hold the clients too. The current figures are in [scaling](../docs/scaling.md); this page has what they
+1,000 machines had to hold the clients too. Those figures are [at the end](#the-figures-of-release-010); this page has what they
 taught, in order.
 
 ## 100 nodes on one machine
@@ -196,3 +196,88 @@ minutes, which left 75 s. So it shows cold nodes under traffic, but neither a co
 - Keep the ranges that a build has finished when one node fails, and wait a few seconds for a paused node's uploads.
 - Hold queries back a little for a waiting build, so that loads have a guaranteed share.
 - Let shards' delays feed admission, so that overload gives 429s early.
+
+## The figures of release 0.1.0
+
+The stand-in, 9,000 genomes of 50 Mb, ran on 25, 100, 400 and 995 one-core machines. No checked answer was wrong.
+
+Each machine had one shared AMD EPYC core, 4 GiB, TLS, and a tunnelled network that used the same core. Clients ran on other machines. One cluster was grown through the four sizes. Each figure is from one run at `e29e25b` unless it says otherwise, and the plots' data is in `experiments/scaling`.
+
+**The machines' speed varies.** One build on the same 25 machines and data peaked at 5,500 censuses a second, and half an hour later at 3,500.
+
+![Batch times, the wait for a census at each rate, and the peak rate at each size](scale.png)
+
+### The tail on 100 machines
+
+`seqshard bench --size 50M --rate 1000` ran over 260 connections on 9,000 samples and more, while three senders loaded batches of 200. It ran for 170 s with five faults, and then for 110 s with none.
+
+| | Measured | Target | |
+| --- | --- | --- | --- |
+| failed censuses, of 280,000 | 0 | 0 | met |
+| p50 | 10 ms | | |
+| p99 between the faults, and in the run without any | 45 and 50 ms | 100 ms | met |
+| p99 of the worst 10 s, around a commit | 72 ms | | |
+| **p99 over the 10 s after** a node is paused | 46 ms | 500 ms | met |
+| … a node is cut off | 55 ms | 500 ms | met |
+| … a node is killed | 43 ms | 500 ms | met |
+| … the catalog leader is paused | 45 ms | 500 ms | met |
+| … the catalog leader is killed | 44 ms | 500 ms | met |
+| slowest census (the generator's second try, after asking a stopped node) | 2.4 s | | |
+| fewest copies of a range, with two nodes killed 40 s apart | 2 | 2 within 120 s | met |
+| three copies again, after the second kill | 45 s | | |
+
+| Motif, in the run with faults | p50, promoter / gene, ms | p99, promoter / gene, ms |
+| --- | --- | --- |
+| fresh | 10 / 10 | 31 / 31 |
+| popular | 10 / 10 | 31 / 30 |
+| repeat, 3% of the traffic | 32 / 43 | 88 / 115 |
+
+A repeat waits for the slowest of some 32 nodes, and so sets the p99.
+
+**A census with 14 million hits** after its filters took 44 to 83 ms, against a target of 100 ms for 10 million. That is ten motifs never asked before, each sent to another node of the idle cluster on an open connection. One sample's counts were compared with the reference.
+
+### The peak rate
+
+Each rate ran for 15 s with no load, after lower rates had warmed the nodes. No census failed up to these rates.
+
+| Machines | Peak with p99 under 1 s | Next rate tried | A machine | Of linear from 25 (target 80%) | Of linear from the size before |
+| --- | --- | --- | --- | --- | --- |
+| 25 | 3,500 a second | 4,000 | 140 | | |
+| 100 | 8,000 | 9,000 | 80 | **57%, missed** | 57% |
+| 400 (10,400 samples) | 30,000 | 33,000 | 75 | **54%, missed** | 94% |
+
+The peak of 995 machines was not measured.
+
+By the placement, a census needs at most four nodes for its seek at any size, and at most 32 for its bins. On 25 machines nine nodes cover all bins, so a repeat needs fewer calls. Most of a core goes to calls and to the tunnel, not to the index: **prefer few machines with many cores**. When saturated, the 25 node processes each used 59 to 66% of a core.
+
+#### A load and a lost node on 995 machines
+
+Traffic of 10,000 censuses a second began as soon as 595 new nodes had joined, with no ramp. They were still fetching their ranges throughout. A sender was loading a batch, and a node was killed after 30 s. **None of 500,000 censuses failed.**
+
+| Seconds | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 |
+| --- | --- | --- | --- | --- | --- |
+| p99, the worst of four generators, ms | 1,887 | 305 | 143 | 124 | 100 |
+
+The batch had not committed when the run ended, 75 s after the sender began. No load has been seen to commit on more than 100 machines.
+
+### Loading
+
+Each sender ran `seqshard synth --load` on a slice of the samples, with no queries.
+
+| | 25 machines, five senders (`0e418f3`) | 100 machines, four senders (`ccd491c`) |
+| --- | --- | --- |
+| the first two batches of 200 | 43 and 12 s | 98 and 63 s |
+| each later batch, median | 12 s (9 to 17) | 13 s (10 to 26) |
+| slowing with age | none seen in 45 batches | none seen in 41 |
+
+One copy of 9,000 samples is 7.5 GB of bins and 2.5 GB of suffixes, or 0.022 bytes a base.
+
+**Loads give way to queries, and faults set them back.** Beside 1,000 censuses a second on 100 machines a batch takes about 50 s. A fault on a node that takes part starts the build again, so with a fault every 20 to 40 s one batch committed in 170 s.
+
+### Real size
+
+Four related genomes of 3 Gb, each one contig of over 2^31 bases, loaded on two nodes in 332 s with at most 400 MB of live heap, before genomes were [cut by landmarks](landmarks.md#what-it-costs), which takes some 30 MB more for each. Their exports, 1,319,716 regions and 2,077,511 hits equal the reference ([method](load-protocol.md)).
+
+### Files larger than memory
+
+A process took all but 500 MB of the free memory of each of 25 nodes, whose files were 1.2 to 1.7 GB (`0e418f3`). At 1,600 censuses a second, the highest rate tried, p50 was 7 ms and p99 at most 72 ms, and none failed. Queries read only the pages that they need. The machines' hosts may have cached the disks, so expect more on slow ones.

@@ -1,7 +1,7 @@
-# Draws docs/scaling.png. Run it in this folder: gnuplot plot.gnuplot
+# Draws journal/scale.png. Run it in this folder: gnuplot plot.gnuplot
 # Where several generators shared a run, rates.tsv has their merged or median figures, or the worse of two.
 set terminal pngcairo size 1400,400 font "sans,10"
-set output "../../docs/scaling.png"
+set output "../../journal/scale.png"
 set multiplot layout 1,3
 set grid
 set logscale y
