@@ -12,6 +12,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.History;
+import org.seqshard.faults.history.Sample;
 
 /** Versions follow real time on all nodes, and each is the work of exactly one change. */
 record VersionRules(History history, Timeline timeline, Sightings sightings) {
@@ -69,7 +70,7 @@ record VersionRules(History history, Timeline timeline, Sightings sightings) {
     for (long version = 1; version <= sightings.newest(); version++) {
       Edit edit = timeline.edits().get(version);
       if (edit != null) {
-        purgeable |= edit.kind() == Edit.Kind.REMOVE || edit.kind() == Edit.Kind.REPLACE;
+        purgeable |= leavesSomethingToErase(edit, timeline.at(version - 1));
         continue;
       }
       Sightings.Sighting seen = sightings.first(version);
@@ -78,5 +79,16 @@ record VersionRules(History history, Timeline timeline, Sightings sightings) {
       }
       purgeable = false;
     }
+  }
+
+  /** A retag always drops a tag. A track that is only added replaces nothing. */
+  private static boolean leavesSomethingToErase(Edit edit, Map<String, Sample> before) {
+    return switch (edit.kind()) {
+      case LOAD, REPEAT -> false;
+      case REMOVE, REPLACE, RETAG -> true;
+      case TRACK ->
+          edit.samples().stream()
+              .anyMatch(now -> now.tracks().size() == before.get(now.name()).tracks().size());
+    };
   }
 }
