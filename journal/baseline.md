@@ -153,3 +153,19 @@ One run each on eight cores of a busy machine compared the cohorts, at 500 censu
 | first load, Mb a CPU second | 50 | 46 | 3.2 |
 | p99, ms | 7.6 | 7.5 | 7.4 |
 | nodes' CPU a census, ms | 3.8 | 3.5 | 4.0 |
+
+## What edits and sections cost other cohorts
+
+`72c3c20` and 0.1.0 loaded each cohort side by side, into two fresh nodes each, on eight cores of a machine whose load was
+50 to 150. [Performance](../docs/performance.md#other-cohorts) has the table. The bytes of each step had been weighed alone, and
+mostly on the whole stand-in or on 64 genomes. Two losses showed only now.
+
+**A cohort that has just turned deep takes 1.8 times the bytes.** At 100 samples the dictionary's entries go from stride 4 to
+stride 2, are kept [a second time with their bins](sections.md), and again for each track. That is a fixed cost: with 1,000
+genomes one copy took 1,371 MB, where 0.1.0 took about 1,490 for 1,064. A later default for `--deep-at` would spare the cohorts
+in between. We left it, since 200 human genomes already need the promoters' section and local seeks for their
+repeats. For small genomes the loss is under a gigabyte; for 200 of 3 Gb it is some 25 GB a copy, by proportion.
+
+**Four unrelated genomes take 1.4 to 1.7 times the nodes' CPU to load.** In one profile of each build, of 59 and 79 CPU seconds, building the
+bins and their suffix entries rose from 13 to 21 and the compiler from 21 to 26. We did not find why the first rose. The
+waits were 19 to 27 s before and 21 to 29 s after.
