@@ -70,7 +70,7 @@ One entry for each design decision: the problem, the options tried and their num
 
 | entry | about |
 | --- | --- |
-| [baseline](baseline.md) | the comparison with the first census |
+| [baseline](baseline.md) | commits compared, from the first census on, and what small cohorts lost |
 | [scale](scale.md) | the bottlenecks on the way to 9,000 genomes |
 | [human-size](human-size.md) | what broke at 3 Gb on 100 machines and more |
 | [synthetic-cohort](synthetic-cohort.md) | the stand-in genomes |

@@ -169,3 +169,18 @@ repeats. For small genomes the loss is under a gigabyte; for 200 of 3 Gb it is s
 **Four unrelated genomes take 1.4 to 1.7 times the nodes' CPU to load.** In one profile of each build, of 59 and 79 CPU seconds, building the
 bins and their suffix entries rose from 13 to 21 and the compiler from 21 to 26. We did not find why the first rose. The
 waits were 19 to 27 s before and 21 to 29 s after.
+
+## The whole stand-in, from `17bd39a` to `d499ba1`
+
+[The first run](edits.md#what-was-missed) gave 131, 110, 26 and 293 ms for the four censuses, and the last has medians of 94, 63,
+9.5 and 146. Not all of that is the code: the last started fresh nodes and warmed them for longer, on another machine of
+the same kind. 0.1.0 was to run in turn with it, and `experiments/census-costs/stand-in.sh` can do that, but a second load did not fit
+the time. So the gain over 0.1.0 on the stand-in has never been measured side by side.
+
+One copy fell from 0.0118 to 0.0104 bytes a base: regions from 1,546 to 721 MB and text from 1,342 to 1,081. The suffix ranges
+**rose from 944 to 1,492 MB**, and we did not find why. That is half of what the target is missed by.
+
+The first quiet `bench peers` against 0.1.0 also came last, and showed that 64 genomes pay for the design: 1.30 times the CPU for
+motifs, 1.16 for listing, and 0.73 and 0.75 of the rate for the join and the first batch. Runs on the crowded machine had put
+motifs about level. We keep the design, since it is the full cohort that matters most. TLS between nodes on loopback is new and
+may be part of the loss; that was not tested.
