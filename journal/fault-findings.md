@@ -84,6 +84,29 @@ This check did not try clock rates, the systemd unit, the limits on copying spee
 
 The judge was read again. Its reference shares the file readers and the SQL parser with the engine, hence the separate brute force. It sets no limit on delay short of the queries' 60 s; in nine runs searched for it, no light query on a sound node took 3 s while one other was faulty, though the slowest between faults took 4.2 s. A fault of two nodes excuses any named refusal until the cluster is whole again.
 
+## The fourth check
+
+It followed the rewrite of the stored text, marks, sections, uploads, builds, placement and admission, and the migration, and was made apart from their authors. The harness could reach few of the new paths, so it first got rough genomes, drawn queries, deltas, resumed loads, local seeks, `sequence_at`, deep cohorts and lulls. Without lulls no cell ever formed, since the writers never rest for 15 s.
+
+| finding | how it showed | what became of it |
+| --- | --- | --- |
+| **Every migration spoiled the tables of far regions.** The decoder took 24 numbers a list where the release wrote 18. `nearest` and distant track tests failed, and so did every later purge. | Drawn queries on a cluster that the release had written. Five fixed queries and all exports were the same as before, which would have passed for proof. | Fixed in `4bc12af`. `StoredClusterTest` now looks past the halo, and purges. |
+| **One user's flood got another's queries refused.** A lane counted as full by the flooder's requests alone. | `FAILURES_ARE_NAMED`, seed 4105. With floods only: 18 refusals in 9 floods, and none in 8 after the fix. | Fixed in `9a4f495`. |
+| **A hung disk held loads for 46 to 50 s.** Several steps wait for such a node until it ends, which took up to 36 s. | `LOADS_MAKE_PROGRESS`, seeds 4105 and 4107. | We first blamed the sockets that a process keeps while it cannot exit, and closed them (`429836f`); the rule still broke. `d499ba1` ends the node after 25 s. That was not enough. On a quiet machine (seed 4305) one load in seven such faults still took 49 s, and was acknowledged at least 5 s after its commit; why is not known. Loads do not go round a stalled disk. |
+| **The judge took a purge after a retag for a version from nowhere.** | `ONE_VERSION_A_CHANGE`, seeds 4302, 4304 and 4308. | The rule was outdated, since a purge now erases replaced tags and tracks. The new one (`d84a62f`) still forbids a version after loads or added tracks alone. It was reviewed apart from its author, and the same histories were judged again. |
+| **A purged genome's files stay mapped for a while after they are deleted.** | By reading the nodes' `/proc/PID/map_files` just after a purge. | Left so. The manual says that files are deleted and not overwritten, and that space comes back later. |
+
+Seed 4103, on 14 nodes, broke `LOADS_MAKE_PROGRESS` with a load of 60 s that met a purge and three faults. The load average was over 200 on 32 cores, and loads without faults took 25 s. Starting seven runs at once on the last commit was a mistake of the same kind; see [the manual](../docs/testing.md#results).
+
+Also tried, with no finding:
+
+- 1,040 drawn queries, each by four ways of searching, and 17,000 exports, on rough cohorts of 24 to 2,600 samples and on real sets: SARS-CoV-2, C4, LPA with HLA, and *S. aureus*;
+- 16,000 more such queries through 64 random lives of a cluster, with random settings, loads, replaced tracks, removals, purges and restores;
+- after the fix, 7 migrations of clusters of 3 and 5 nodes with pins, replaced tracks and an earlier purge, in 6 of which a node, the leader or all were killed or wiped, and 2 restored backups;
+- a search of the nodes' folders for 140 stretches that only a purged genome had, once where it had founded the text and once where it was the template. All were found before the purge and none after it.
+
+Of the changes to fault tests, one asks less: the patience with a silent node is now tested with one call in twenty and may double, where it was one in ten and might not. `LoadFaultsTest` strikes only after the upload, as it did in effect before second copies.
+
 ## How the harness is made
 
 - **The model comes from acknowledgements.** Two writers own different samples, and each repeats a change until it is acknowledged. So every version has a known content, also where the first outcome was unknown, and no search over orders is needed. The price is that two writers never race for one sample.
@@ -102,4 +125,4 @@ The judge was read again. Its reference shares the file readers and the SQL pars
 
 ## Planted bugs
 
-All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`.
+All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`. The three on three nodes were caught again at `4cd57b6`.
