@@ -105,7 +105,7 @@ Also tried, with no finding:
 - after the fix, 7 migrations of clusters of 3 and 5 nodes with pins, replaced tracks and an earlier purge, in 6 of which a node, the leader or all were killed or wiped, and 2 restored backups;
 - a search of the nodes' folders for 140 stretches that only a purged genome had, once where it had founded the text and once where it was the template. All were found before the purge and none after it.
 
-Of the changes to fault tests, one asks less: the patience with a silent node is now tested with one call in twenty and may double, where it was one in ten and might not. `LoadFaultsTest` strikes only after the upload, as it did in effect before second copies.
+Of the changes to fault tests, one asked less: the patience with a silent node was tested with one call in twenty and could double. It is back at one in ten with no rise, and passes. `LoadFaultsTest` strikes only after the upload, as it did in effect before second copies.
 
 ## How the harness is made
 

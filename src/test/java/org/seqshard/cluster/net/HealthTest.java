@@ -71,13 +71,13 @@ class HealthTest {
   void patienceFollowsTheLoadAndNotOneSilentNode() {
     assertEquals(Timing.MOST_PATIENCE, patienceAfter(500, 500));
     assertEquals(Timing.LEAST_PATIENCE, patienceAfter(1, 1));
-    assertTrue(patienceAfter(1, 5_000) < 2 * Timing.LEAST_PATIENCE);
+    assertEquals(Timing.LEAST_PATIENCE, patienceAfter(1, 5_000));
   }
 
-  private long patienceAfter(long mostMillis, long eachTwentiethMillis) {
+  private long patienceAfter(long mostMillis, long eachTenthMillis) {
     UsualDelay usual = asker.health().usual();
     for (int call = 0; call < 1_000; call++) {
-      usual.add(MILLI * (call % 20 == 0 ? eachTwentiethMillis : mostMillis));
+      usual.add(MILLI * (call % 10 == 0 ? eachTenthMillis : mostMillis));
     }
     return usual.patienceNanos();
   }
