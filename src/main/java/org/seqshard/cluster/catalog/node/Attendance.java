@@ -26,14 +26,14 @@ final class Attendance {
 
   synchronized Roll attend(List<Sighting> told, CatalogState state) {
     long now = clock.getAsLong();
-    Pace pace = Pace.of(state);
-    if (now - rolledNanos > pace.downAfterNanos() / 2) {
+    Intervals intervals = Intervals.of(state);
+    if (now - rolledNanos > intervals.downAfterNanos() / 2) {
       // Nobody has called, not even this node, so it was paused or was no voter.
       sightings.retain(Set.of());
     }
     sightings.add(told, now);
-    if (!rolled || now - rolledNanos > pace.renewalNanos() / 2) {
-      roll = call(state, now, pace.downAfterNanos());
+    if (!rolled || now - rolledNanos > intervals.renewalNanos() / 2) {
+      roll = call(state, now, intervals.downAfterNanos());
       rolledNanos = now;
       rolled = true;
     }

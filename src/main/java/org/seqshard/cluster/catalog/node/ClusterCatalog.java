@@ -22,7 +22,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
-import org.seqshard.cluster.catalog.voters.Roster;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.catalog.voters.VoterService;
 import org.seqshard.cluster.net.Peers;
@@ -91,17 +91,17 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     voter = new Voter(name, folder.seats(), peers, history);
     regrouping = new Regrouping(name, voter, peers);
     purged = new PurgedRecords(this, voter, folder);
-    var roster = new Roster(this, peers, lostAfter);
-    keeper = new VoterDuties(name, history, voter, roster, regrouping);
+    var voterChanges = new VoterChanges(this, peers, lostAfter);
+    keeper = new VoterDuties(name, history, voter, voterChanges, regrouping);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
     peerService =
-        new PeerService(history, follower, watch, peers, submitter, joins, voter, roster, applier);
+        new PeerService(history, follower, watch, peers, submitter, joins, voter, voterChanges, applier);
   }
 
   /** The longest that a query of this cluster waits for a lease. */
   public static Duration longestWait(CatalogState state) {
-    return Duration.ofNanos(StateHolds.PATIENCE_WHILE_EXPECTING * Pace.of(state).patienceNanos());
+    return Duration.ofNanos(StateHolds.PATIENCE_WHILE_EXPECTING * Intervals.of(state).patienceNanos());
   }
 
   private static ThreadFactory threads(String name) {

@@ -74,7 +74,7 @@ final class Follower {
 
   /** Doubles with each fetch, since the cause may be a large change or a slow link. */
   private long allowanceNanos(long fetches) {
-    long hedge = history.known().map(state -> Pace.of(state).hedgeNanos()).orElse(0L);
+    long hedge = history.known().map(state -> Intervals.of(state).hedgeNanos()).orElse(0L);
     return (hedge << fetches) - hedge;
   }
 

@@ -32,7 +32,7 @@ final class Liveness {
 
   synchronized void review(Reports reports, CatalogState state) {
     long now = clock.getAsLong();
-    long downAfter = Pace.of(state).downAfterNanos();
+    long downAfter = Intervals.of(state).downAfterNanos();
     List<GlanceReply> replies =
         reports.ofMajority(state, now - downAfter / 2).stream().map(Report::reply).toList();
     if (replies.isEmpty()) {

@@ -49,7 +49,7 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
 
   /** Call once this run's join is in the state, which then has all that an earlier run showed. */
   void startForecasts() {
-    history.onChange(state -> timeline.learn(state.epoch(), Pace.of(state).leaseNanos()));
+    history.onChange(state -> timeline.learn(state.epoch(), Intervals.of(state).leaseNanos()));
     caughtUp = true;
   }
 

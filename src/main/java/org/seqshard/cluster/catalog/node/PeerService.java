@@ -6,7 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.seqshard.cluster.catalog.voters.Roster;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
@@ -20,7 +20,7 @@ final class PeerService extends NewsService {
   private final Submitter submitter;
   private final JoinBatches joins;
   private final Voter voter;
-  private final Roster roster;
+  private final VoterChanges voterChanges;
 
   PeerService(
       History history,
@@ -30,18 +30,18 @@ final class PeerService extends NewsService {
       Submitter submitter,
       JoinBatches joins,
       Voter voter,
-      Roster roster,
+      VoterChanges voterChanges,
       Executor threads) {
     super(history, follower, watch, network, threads);
     this.submitter = submitter;
     this.joins = joins;
     this.voter = voter;
-    this.roster = roster;
+    this.voterChanges = voterChanges;
   }
 
   @Override
   GlanceReply.Builder standing() {
-    return GlanceReply.newBuilder().setLeads(voter.leads()).setSettledIndex(roster.settledIndex());
+    return GlanceReply.newBuilder().setLeads(voter.leads()).setSettledIndex(voterChanges.settledIndex());
   }
 
   @Override

@@ -48,9 +48,9 @@ final class Relays {
     long now = clock.getAsLong();
     own = squads.ownRelays(state, isUp);
     List<String> relays = new ArrayList<>(own);
-    Pace pace = Pace.of(state);
-    if (waiting && !own.isEmpty() && now - waitingSinceNanos > pace.renewalNanos() * 3 / 4) {
-      long trust = (pace.leaseNanos() / 2) << Math.min(fruitlessSpares, MAX_DOUBLINGS);
+    Intervals intervals = Intervals.of(state);
+    if (waiting && !own.isEmpty() && now - waitingSinceNanos > intervals.renewalNanos() * 3 / 4) {
+      long trust = (intervals.leaseNanos() / 2) << Math.min(fruitlessSpares, MAX_DOUBLINGS);
       // Another spare would need a handshake too, and make this one slower.
       if (spare == null || (now - spareTrustedNanos > trust && !isOpening.test(spare))) {
         List<String> others = new ArrayList<>(squads.callersOfVoters(state, isUp));

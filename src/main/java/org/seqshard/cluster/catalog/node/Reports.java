@@ -62,7 +62,7 @@ final class Reports {
 
   /** Those that still matter, which may include some of former voters. */
   List<Report> recent(CatalogState state, long now) {
-    return since(now - Pace.of(state).downAfterNanos() / 2).toList();
+    return since(now - Intervals.of(state).downAfterNanos() / 2).toList();
   }
 
   /** Those of the state's voters that have caught up, or none unless they are a majority. */

@@ -9,7 +9,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.raft.Committed;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
-import org.seqshard.cluster.catalog.voters.Roster;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,16 +24,16 @@ final class VoterDuties {
   private final String name;
   private final Committed committed;
   private final Voter voter;
-  private final Roster roster;
+  private final VoterChanges voterChanges;
   private final Regrouping regrouping;
   private volatile boolean withoutLostVoters;
   private String lastFailure = "";
 
-  VoterDuties(String name, Committed committed, Voter voter, Roster roster, Regrouping regrouping) {
+  VoterDuties(String name, Committed committed, Voter voter, VoterChanges voterChanges, Regrouping regrouping) {
     this.name = name;
     this.committed = committed;
     this.voter = voter;
-    this.roster = roster;
+    this.voterChanges = voterChanges;
     this.regrouping = regrouping;
   }
 
@@ -70,6 +70,6 @@ final class VoterDuties {
     voter.tend(state);
     regrouping.consider(state, withoutLostVoters);
     Optional<Seat> leader = voter.seat().filter(Seat::leads);
-    leader.ifPresentOrElse(roster::step, roster::forget);
+    leader.ifPresentOrElse(voterChanges::step, voterChanges::forget);
   }
 }

@@ -74,7 +74,7 @@ final class VoterReplies {
    * left. One thread at a time.
    */
   boolean takeLost() {
-    boolean lost = clock.listened() - heardNanos > Pace.of(history.current()).downAfterNanos();
+    boolean lost = clock.listened() - heardNanos > Intervals.of(history.current()).downAfterNanos();
     if (lost) {
       notLost();
     }

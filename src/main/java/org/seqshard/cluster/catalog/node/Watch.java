@@ -63,7 +63,7 @@ final class Watch {
   }
 
   StateHold hold(long epoch) {
-    return holds.hold(epoch, Pace.of(history.current()).patienceNanos());
+    return holds.hold(epoch, Intervals.of(history.current()).patienceNanos());
   }
 
   private boolean expectsNews() {
@@ -96,7 +96,7 @@ final class Watch {
   /** Schedules itself, until {@link #stop}. */
   void beat() {
     if (!stopped) {
-      clock.after(Pace.of(history.current()).renewalNanos(), this::beat);
+      clock.after(Intervals.of(history.current()).renewalNanos(), this::beat);
       round();
     }
   }
@@ -109,7 +109,7 @@ final class Watch {
   void hurry() {
     if (!stopped && history.known().isPresent() && hurried.compareAndSet(false, true)) {
       clock.after(
-          roundNanos + Pace.of(history.current()).leastGapNanos() - clock.rawNanos(),
+          roundNanos + Intervals.of(history.current()).leastGapNanos() - clock.rawNanos(),
           () -> {
             hurried.set(false);
             round();
@@ -137,7 +137,7 @@ final class Watch {
               for (Report report : hearing.reports().recent(state, now)) {
                 reply.addHearsay(report.toHearsay(now, request.getAbsenteesDigestsList()));
               }
-              long since = now - 2 * Pace.of(state).renewalNanos();
+              long since = now - 2 * Intervals.of(state).renewalNanos();
               reply.setHasNews(!hearing.reports().ofMajority(state, since).isEmpty());
             });
     return reply.build();
@@ -190,7 +190,7 @@ final class Watch {
         .setEpoch(state.epoch())
         .setWanted(wantedIndex.getAndSet(0))
         .addSightings(own)
-        .addAllSightings(callers.within(Pace.of(state).downAfterNanos(), clock.rawNanos()))
+        .addAllSightings(callers.within(Intervals.of(state).downAfterNanos(), clock.rawNanos()))
         .addAllAbsenteesDigests(knownDigests)
         .build();
   }
@@ -233,6 +233,6 @@ final class Watch {
   }
 
   private long timeoutNanos() {
-    return Pace.of(history.current()).downAfterNanos();
+    return Intervals.of(history.current()).downAfterNanos();
   }
 }

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code corr}: Pearson's, from exact sums, so the order of the rows changes no digit. */
 public final class Correlation {
-  private final Spread x = Spread.init();
-  private final Spread y = Spread.init();
+  private final Variance x = Variance.init();
+  private final Variance y = Variance.init();
   private BigDecimal products = BigDecimal.ZERO;
 
   private Correlation() {}
@@ -17,8 +17,8 @@ public final class Correlation {
   }
 
   public static Correlation add(Correlation group, double x, double y) {
-    Spread.add(group.x, x);
-    Spread.add(group.y, y);
+    Variance.add(group.x, x);
+    Variance.add(group.y, y);
     if (group.x.finite && group.y.finite) {
       group.products = group.products.add(new BigDecimal(x).multiply(new BigDecimal(y)));
     }

@@ -23,13 +23,13 @@ final class LowerAggregates implements Rewrite {
   private static final Map<SqlKind, Class<?>> SPREADS =
       Map.of(
           SqlKind.VAR_POP,
-          Spread.VarPop.class,
+          Variance.VarPop.class,
           SqlKind.VAR_SAMP,
-          Spread.VarSamp.class,
+          Variance.VarSamp.class,
           SqlKind.STDDEV_POP,
-          Spread.StddevPop.class,
+          Variance.StddevPop.class,
           SqlKind.STDDEV_SAMP,
-          Spread.StddevSamp.class);
+          Variance.StddevSamp.class);
 
   @Override
   public RelNode apply(RelNode operator) {

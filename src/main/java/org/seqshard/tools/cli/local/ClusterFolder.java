@@ -16,7 +16,7 @@ import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
 
 /**
- * The folder of a local cluster. It holds {@code cluster.json} (the {@link Layout}), {@code
+ * The folder of a local cluster. It holds {@code cluster.json} (the {@link LocalLayout}), {@code
  * secret}, {@code urls}, the admin's {@code token}, and for each node a folder, a process id and a
  * log.
  */
@@ -48,14 +48,14 @@ public record ClusterFolder(Path path) {
     return Files.exists(layoutFile());
   }
 
-  public Layout layout() throws IOException {
+  public LocalLayout layout() throws IOException {
     if (!exists()) {
       throw new SeqshardException(ErrorCode.BAD_INPUT, "There is no cluster in " + path + ".");
     }
-    return Json.readReply(Files.readAllBytes(layoutFile()), Layout.class);
+    return Json.readReply(Files.readAllBytes(layoutFile()), LocalLayout.class);
   }
 
-  void save(Layout layout) throws IOException {
+  void save(LocalLayout layout) throws IOException {
     OwnerOnly.write(layoutFile(), new String(Json.write(layout), UTF_8) + "\n");
     OwnerOnly.write(urlsFile(), Joiner.on(',').join(layout.urls()) + "\n");
   }

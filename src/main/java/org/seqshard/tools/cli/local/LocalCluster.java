@@ -45,7 +45,7 @@ public final class LocalCluster implements AutoCloseable {
    */
   public void up(int count, @Nullable Integer port, List<String> settings, boolean recover)
       throws IOException {
-    Layout layout = prepare(count, port);
+    LocalLayout layout = prepare(count, port);
     folder.rememberAsLast();
     List<NodeProcess> nodes = nodes(count);
     try (var client = new Client(layout.urls().subList(0, count), folder.token())) {
@@ -78,8 +78,8 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private Layout prepare(int count, @Nullable Integer port) throws IOException {
-    Layout layout = Layout.empty(port == null ? USUAL_PORT : port);
+  private LocalLayout prepare(int count, @Nullable Integer port) throws IOException {
+    LocalLayout layout = LocalLayout.empty(port == null ? USUAL_PORT : port);
     if (folder.exists() && (folder.layout().founded() || anyNodeHasRun(folder.layout()))) {
       layout = folder.layout();
     }
@@ -110,11 +110,11 @@ public final class LocalCluster implements AutoCloseable {
     return layout;
   }
 
-  private boolean anyNodeHasRun(Layout layout) {
+  private boolean anyNodeHasRun(LocalLayout layout) {
     return nodes(layout.nodes()).stream().anyMatch(node -> Files.exists(node.folder()));
   }
 
-  private void start(NodeProcess node, Layout layout, List<String> more) throws IOException {
+  private void start(NodeProcess node, LocalLayout layout, List<String> more) throws IOException {
     Addresses addresses = layout.addresses(node.index());
     List<String> arguments = new ArrayList<>(more);
     arguments.add("--port=" + addresses.httpPort());
@@ -128,7 +128,7 @@ public final class LocalCluster implements AutoCloseable {
     Patience.await(Duration.ofSeconds(2), () -> node.running().isPresent());
   }
 
-  private static void await(NodeProcess node, Layout layout, Predicate<URI> stage)
+  private static void await(NodeProcess node, LocalLayout layout, Predicate<URI> stage)
       throws IOException {
     URI url = layout.addresses(node.index()).url();
     boolean reached = Patience.await(STARTING, () -> stage.test(url) || node.running().isEmpty());
@@ -184,7 +184,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Restarts the running nodes one by one, each only while the cluster is whole. */
   public void restart(Consumer<Integer> afterEach) throws IOException {
-    Layout layout = folder.layout();
+    LocalLayout layout = folder.layout();
     try (var client = new Client(layout.urls(), folder.token())) {
       for (NodeProcess node : nodes(layout.nodes())) {
         if (node.running().isPresent()) {

@@ -18,7 +18,7 @@ class FollowerTest {
   private static final List<String> NODES = IntStream.range(0, 14).mapToObj(i -> "n" + i).toList();
   private static final CatalogState STATE =
       new MemoryCatalog(Settings.getDefaultInstance(), NODES).state();
-  private static final long HEDGE = Pace.of(STATE).hedgeNanos();
+  private static final long HEDGE = Intervals.of(STATE).hedgeNanos();
   private static final long NEXT = STATE.index() + 1;
   private static final ChangesReply CHANGE =
       ChangesReply.newBuilder().addCommands(Command.newBuilder().setRaiseFence(1)).build();

@@ -30,7 +30,7 @@ class RelaysTest {
   }
 
   private List<String> nextRound(Relays relays) {
-    now += Pace.of(STATE).renewalNanos();
+    now += Intervals.of(STATE).renewalNanos();
     return relays.ask(STATE, _ -> true);
   }
 

@@ -29,7 +29,7 @@ public final class SimulatedCatalog {
     history.onChange(watch.holds()::learn);
     history.onChange(watch::noteNewRuns);
     watch.keepLeases();
-    machine.after(machine.random().nextLong(Pace.of(state).renewalNanos()), watch::beat);
+    machine.after(machine.random().nextLong(Intervals.of(state).renewalNanos()), watch::beat);
   }
 
   public void committed(Command command, CatalogState after) {
@@ -45,7 +45,7 @@ public final class SimulatedCatalog {
   }
 
   public void hold(Consumer<StateHold> then, Consumer<SeqshardException> failed) {
-    poll(watch.holds().new Wait(0, Pace.of(history.current()).patienceNanos()), then, failed);
+    poll(watch.holds().new Wait(0, Intervals.of(history.current()).patienceNanos()), then, failed);
   }
 
   private void poll(

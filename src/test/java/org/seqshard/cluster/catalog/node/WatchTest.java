@@ -17,7 +17,7 @@ class WatchTest {
   private static final List<String> NODES = IntStream.range(0, 400).mapToObj(i -> "n" + i).toList();
   private static final CatalogState STATE =
       new MemoryCatalog(Settings.getDefaultInstance(), NODES).state();
-  private static final Pace PACE = Pace.of(STATE);
+  private static final Intervals INTERVALS = Intervals.of(STATE);
 
   private long now;
   @AutoClose private final HeldCalls peers = new HeldCalls(() -> now);
@@ -33,21 +33,21 @@ class WatchTest {
   private void beatFor(int rounds) {
     for (int round = 0; round < rounds; round++) {
       watch.beat();
-      now += PACE.renewalNanos();
+      now += INTERVALS.renewalNanos();
     }
   }
 
   private long patiencesUntilRefusal() {
     long began = now;
-    var wait = watch.holds().new Wait(0, PACE.patienceNanos());
+    var wait = watch.holds().new Wait(0, INTERVALS.patienceNanos());
     assertThrows(
         SeqshardException.class,
         () -> {
           while (wait.poll() == null) {
-            now += PACE.patienceNanos() / 4;
+            now += INTERVALS.patienceNanos() / 4;
           }
         });
-    return (now - began) / PACE.patienceNanos();
+    return (now - began) / INTERVALS.patienceNanos();
   }
 
   @Test

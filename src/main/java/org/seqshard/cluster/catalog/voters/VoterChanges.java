@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * The leader's care for the voters, one step at a time: first Raft's members are brought in line
  * with the state's voters, and only then may the voters change by one. Runs on one thread.
  */
-public final class Roster {
-  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
+public final class VoterChanges {
+  private static final Logger LOG = LoggerFactory.getLogger(VoterChanges.class);
 
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int RECRUITING_ROUNDS = 3;
@@ -51,7 +51,7 @@ public final class Roster {
   private volatile long settledIndex;
   private long settledNanos;
 
-  public Roster(Catalog catalog, Peers peers, Duration lostAfter) {
+  public VoterChanges(Catalog catalog, Peers peers, Duration lostAfter) {
     this.catalog = catalog;
     this.peers = peers;
     this.lostAfter = lostAfter;

@@ -8,19 +8,19 @@ import org.jspecify.annotations.Nullable;
  * Variances and standard deviations, from exact sums. Calcite subtracts two sums of doubles, which
  * leaves nothing of a spread of a few bases at position 200,000,000.
  */
-public class Spread {
+public class Variance {
   private long count;
   private BigDecimal sum = BigDecimal.ZERO;
   private BigDecimal squares = BigDecimal.ZERO;
   boolean finite = true;
 
-  private Spread() {}
+  private Variance() {}
 
-  public static Spread init() {
-    return new Spread();
+  public static Variance init() {
+    return new Variance();
   }
 
-  public static Spread add(Spread group, double value) {
+  public static Variance add(Variance group, double value) {
     group.count++;
     group.finite &= Double.isFinite(value);
     if (group.finite) {
@@ -32,7 +32,7 @@ public class Spread {
   }
 
   /** The covariance with the other's values, times the square of the count. */
-  BigDecimal scatter(Spread other, BigDecimal products) {
+  BigDecimal scatter(Variance other, BigDecimal products) {
     return products.multiply(BigDecimal.valueOf(count)).subtract(sum.multiply(other.sum));
   }
 
@@ -55,29 +55,29 @@ public class Spread {
   }
 
   /** {@code var_pop}. */
-  public static final class VarPop extends Spread {
-    public static @Nullable Double result(Spread group) {
+  public static final class VarPop extends Variance {
+    public static @Nullable Double result(Variance group) {
       return group.variance(group.count);
     }
   }
 
   /** {@code var_samp}, or {@code variance}. */
-  public static final class VarSamp extends Spread {
-    public static @Nullable Double result(Spread group) {
+  public static final class VarSamp extends Variance {
+    public static @Nullable Double result(Variance group) {
       return group.variance(group.count - 1);
     }
   }
 
   /** {@code stddev_pop}. */
-  public static final class StddevPop extends Spread {
-    public static @Nullable Double result(Spread group) {
+  public static final class StddevPop extends Variance {
+    public static @Nullable Double result(Variance group) {
       return root(VarPop.result(group));
     }
   }
 
   /** {@code stddev_samp}, or {@code stddev}. */
-  public static final class StddevSamp extends Spread {
-    public static @Nullable Double result(Spread group) {
+  public static final class StddevSamp extends Variance {
+    public static @Nullable Double result(Variance group) {
       return root(VarSamp.result(group));
     }
   }

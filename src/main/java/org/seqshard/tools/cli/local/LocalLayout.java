@@ -16,12 +16,12 @@ import org.seqshard.server.Addresses;
  * @param founded whether the cluster has ever served. From then on no node may create it again, or
  *     a lost folder could turn into a second, empty cluster.
  */
-public record Layout(int port, List<Integer> peerPorts, boolean founded) {
+public record LocalLayout(int port, List<Integer> peerPorts, boolean founded) {
   private static final int PORTS_PER_NODE = 4;
   private static final int SEEDS = 5;
 
-  static Layout empty(int port) {
-    return new Layout(port, List.of(), false);
+  static LocalLayout empty(int port) {
+    return new LocalLayout(port, List.of(), false);
   }
 
   public int nodes() {
@@ -45,12 +45,12 @@ public record Layout(int port, List<Integer> peerPorts, boolean founded) {
         .toList();
   }
 
-  Layout asFounded() {
-    return new Layout(port, peerPorts, true);
+  LocalLayout asFounded() {
+    return new LocalLayout(port, peerPorts, true);
   }
 
   /** With at least this many nodes. A node's peer port is its name, so none is changed. */
-  Layout grownTo(int nodes) {
+  LocalLayout grownTo(int nodes) {
     int top = port + PORTS_PER_NODE * nodes - 1;
     if (port < 1 || top > 65535) {
       throw new SeqshardException(
@@ -69,6 +69,6 @@ public record Layout(int port, List<Integer> peerPorts, boolean founded) {
         grown.add(candidate);
       }
     }
-    return new Layout(port, grown, founded);
+    return new LocalLayout(port, grown, founded);
   }
 }

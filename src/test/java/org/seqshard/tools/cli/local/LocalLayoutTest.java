@@ -9,13 +9,13 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.seqshard.common.SeqshardException;
 
-class LayoutTest {
+class LocalLayoutTest {
   @Test
   void grownClusterKeepsItsNamesAndStaysInItsBlockOfPorts() {
     for (int first = 1; first <= 12; first++) {
-      Layout before = Layout.empty(9000).grownTo(first);
+      LocalLayout before = LocalLayout.empty(9000).grownTo(first);
       for (int nodes = first; nodes <= 3 * first; nodes++) {
-        Layout after = before.grownTo((first + nodes) / 2).grownTo(nodes);
+        LocalLayout after = before.grownTo((first + nodes) / 2).grownTo(nodes);
         var ports = new TreeSet<>(after.peerPorts());
         after.urls().stream().map(URI::getPort).forEach(ports::add);
 
@@ -29,7 +29,7 @@ class LayoutTest {
   @Test
   void growthOntoAPeerPortIsRefused() {
     var refusal =
-        assertThrows(SeqshardException.class, () -> Layout.empty(9000).grownTo(2).grownTo(7));
+        assertThrows(SeqshardException.class, () -> LocalLayout.empty(9000).grownTo(2).grownTo(7));
 
     assertTrue(refusal.getMessage().contains("room for 6 nodes"), refusal::getMessage);
   }

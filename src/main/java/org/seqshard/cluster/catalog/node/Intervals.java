@@ -10,22 +10,22 @@ import org.seqshard.cluster.catalog.CatalogState;
  *
  * @param leaseNanos how long a voter waits before it shows an epoch, and so how long a lease lasts
  */
-record Pace(long leaseNanos, long renewalNanos, long downAfterNanos, long patienceNanos) {
+record Intervals(long leaseNanos, long renewalNanos, long downAfterNanos, long patienceNanos) {
   /** Renews late, since a lease that does run out costs only one round trip. */
-  private static final Pace SMALL = ofMillis(600, 400, 3_000, 2_000);
+  private static final Intervals SMALL = ofMillis(600, 400, 3_000, 2_000);
 
   /** A forecast is up to one renewal old at a relay and two beyond it, and leaves 2 s to spare. */
-  private static final Pace LARGE = ofMillis(4_000, 1_000, 8_000, 4_000);
+  private static final Intervals LARGE = ofMillis(4_000, 1_000, 8_000, 4_000);
 
-  private static Pace ofMillis(long lease, long renewal, long downAfter, long patience) {
-    return new Pace(
+  private static Intervals ofMillis(long lease, long renewal, long downAfter, long patience) {
+    return new Intervals(
         MILLISECONDS.toNanos(lease),
         MILLISECONDS.toNanos(renewal),
         MILLISECONDS.toNanos(downAfter),
         MILLISECONDS.toNanos(patience));
   }
 
-  static Pace of(CatalogState state) {
+  static Intervals of(CatalogState state) {
     return state.head().getLarge() ? LARGE : SMALL;
   }
 
