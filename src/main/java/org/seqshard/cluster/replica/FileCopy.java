@@ -64,16 +64,6 @@ public final class FileCopy {
    * {@link Claims claim}. A commit may name only holders that have been through this, the files'
    * writer included. Throws UNAVAILABLE if the node goes down or no source has a file.
    */
-  public void fetch(String node, List<FileRef> files, List<String> sources, long claim) {
-    fetch(
-        node,
-        FetchRequest.newBuilder()
-            .addAllFiles(files)
-            .addAllSources(sources)
-            .setClaim(claim)
-            .build());
-  }
-
   public void fetch(String node, FetchRequest request) {
     if (node.equals(self)) {
       fetchHere(request);

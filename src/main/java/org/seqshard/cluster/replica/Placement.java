@@ -119,16 +119,6 @@ public final class Placement {
         .map(NodeRecord::getName);
   }
 
-  /** The replicas that are up, then enough other nodes for a commit, if there are any. */
-  public List<String> holdersForBuild(Range range) {
-    List<String> holders = new ArrayList<>(range.getReplicasList());
-    holders.retainAll(up);
-    for (int lacking = state.settings().getMinCopies() - holders.size(); lacking > 0; lacking--) {
-      spare(range, holders).ifPresent(holders::add);
-    }
-    return holders;
-  }
-
   /** The best first. A range so keeps a builder whose code is warm and whose connections stand. */
   public Comparator<String> asBuilders(Range range) {
     return votersLast().thenComparing(byLot(range.getId()));

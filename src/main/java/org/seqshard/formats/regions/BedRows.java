@@ -1,5 +1,6 @@
 package org.seqshard.formats.regions;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,8 +133,7 @@ final class BedRows implements RowParser {
   }
 
   private static boolean isBed12(List<String> row) {
-    List<String> cells = row.stream().filter(cell -> !cell.isEmpty()).toList();
-    return (row.size() == 12 || cells.size() == 12)
+    return (row.size() == 12 || row.size() - Collections.frequency(row, "") == 12)
         && Fields.isDigits(row.get(6))
         && Fields.isDigits(row.get(7))
         && Fields.isDigits(row.get(9))

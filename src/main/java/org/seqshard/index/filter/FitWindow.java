@@ -59,11 +59,6 @@ public final class FitWindow {
     };
   }
 
-  /** The gap between two loci, which is 0 if they touch or overlap. */
-  public static long gap(long startA, long endA, long startB, long endB) {
-    return Math.max(0, Math.max(startA - endB, startB - endA));
-  }
-
   /** What {@code nearest} minimizes: the gap, but -1 if the loci overlap and do not just touch. */
   public static long remoteness(long startA, long endA, long startB, long endB) {
     return Math.max(-1, Math.max(startA - endB, startB - endA));

@@ -47,7 +47,7 @@ public final class BinBuilder {
   }
 
   TaskResult run(BinTask task, Range range, Cancellation stop) {
-    if (!task.getPurge()) {
+    if (!task.getRebuild()) {
       store.requireRoomForLoad();
     }
     var pulling = Stopwatch.createStarted();
@@ -62,11 +62,11 @@ public final class BinBuilder {
       Range range, StagedSlices staged, BinTask task, Cancellation stop) {
     stop.check();
     List<StoredFile> existing = store.open(range.getFilesList());
-    List<StoredFile> kept = task.getPurge() ? List.of() : existing;
+    List<StoredFile> kept = task.getRebuild() ? List.of() : existing;
     MarksIndex marks = BinRange.open(kept).marks();
     try (var suffixes = new NewSuffixes(task.getSectionsList(), marks, stride(), store)) {
       List<FileRef> files =
-          task.getPurge()
+          task.getRebuild()
               ? rebuild(existing, task.getIndex(), suffixes.newText())
               : extend(existing, staged, suffixes.newText(), stop);
       var after = BinRange.open(Stream.concat(kept.stream(), store.open(files).stream()).toList());

@@ -48,13 +48,19 @@ public final class BuildRunner {
     running = progress;
     try (var world = new LiveWorld(catalog, calls, turn, progress)) {
       Map<Long, Set<String>> recalled = turn.isResumed() ? recall(turn.work()) : Map.of();
-      var build = new Build(world, turn.work(), task.getPurge(), recalled);
+      var build = new Build(world, turn.work(), task.getRebuild(), recalled);
       CommitVersion files = new BuildSteps(build, parent).run(task);
       LOG.info("Build {} of {}", turn.id(), progress.summary());
       return files;
     } finally {
       running = null;
     }
+  }
+
+  /** Like {@link #run}, but makes every range anew from what the parent keeps. */
+  public CommitVersion rebuild(BuildTurns.Turn turn, CatalogState parent) {
+    return run(
+        turn, parent, BinTask.newBuilder().setRebuild(true).setIndex(parent.index()).build());
   }
 
   private Map<Long, Set<String>> recall(long work) {

@@ -41,7 +41,7 @@ public record BuildSteps(Build build, CatalogState parent) {
     boolean first = parent.ranges().isEmpty();
     List<Range> binRanges = first ? firstBinRanges(task) : parent.ranges(RangeKind.BIN_RANGE);
     ListMultimap<Section, Range> existing =
-        Ranges.bySection(task.getPurge() ? List.of() : parent.ranges());
+        Ranges.bySection(task.getRebuild() ? List.of() : parent.ranges());
     BinTask bins = task.toBuilder().addAllSections(existing.keySet()).build();
     List<Made> made = build.run("bins", binRanges, Stage.newBuilder().setBins(bins).build());
     List<Section> sections =

@@ -8,7 +8,6 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
-import org.seqshard.wire.BinTask;
 import org.seqshard.wire.CommitVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,8 +37,7 @@ public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
         return parent.version();
       }
       LOG.info("Rewriting the files of an earlier release. Queries and loads wait for that.");
-      var task = BinTask.newBuilder().setPurge(true).setIndex(parent.index()).build();
-      CommitVersion files = builds.run(turn, parent, task);
+      CommitVersion files = builds.rebuild(turn, parent);
       return Tries.commit(catalog, files.toBuilder().setBuild(turn.id()).setMigration(true));
     }
   }

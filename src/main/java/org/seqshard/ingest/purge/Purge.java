@@ -14,7 +14,6 @@ import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
-import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.SweepResult;
@@ -56,8 +55,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
         return List.of();
       }
       requireNoPins(parent, endPins);
-      var task = BinTask.newBuilder().setPurge(true).setIndex(parent.index()).build();
-      CommitVersion files = builds.run(turn, parent, task);
+      CommitVersion files = builds.rebuild(turn, parent);
       CatalogState newest = catalog.current();
       requireNoPins(newest, endPins);
       if (newest.head().getUnpurgedSamples() != parent.head().getUnpurgedSamples()) {

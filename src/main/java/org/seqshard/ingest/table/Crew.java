@@ -20,7 +20,6 @@ final class Crew {
   final Placement placement;
 
   private final Map<String, Holder> usable = new HashMap<>();
-  private int threads;
 
   Crew(World world) {
     this.state = world.state();
@@ -28,7 +27,6 @@ final class Crew {
     for (String node : state.nodes().keySet()) {
       if (placement.isUp(node)) {
         usable.put(node, state.holder(node));
-        threads += threads(node);
       }
     }
   }
@@ -78,11 +76,6 @@ final class Crew {
   int threads(String node) {
     NodeRecord record = state.nodes().get(node);
     return record == null ? 1 : BuildWidth.threads(record);
-  }
-
-  /** Of all usable nodes. */
-  int threads() {
-    return threads;
   }
 
   SeqshardException tooFew() {

@@ -26,6 +26,7 @@ import org.seqshard.cluster.net.Security;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
@@ -51,7 +52,7 @@ class FileCopyTest {
     Node target = start();
     List<FileRef> files = List.of(write(source, 0), write(source, 5_000_000));
 
-    start().copy.fetch(target.name, files, List.of(source.name), 7);
+    start().copy.fetch(target.name, request(files, List.of(source.name), 7));
 
     assertTrue(files.stream().allMatch(target.store::holds));
     assertEquals(7, target.copy.claims().on(files.getFirst().getName()));
@@ -68,7 +69,8 @@ class FileCopyTest {
         wrong.store.path(file.getName()),
         StandardCopyOption.ATOMIC_MOVE);
 
-    target.copy.fetch(target.name, List.of(file), List.of(start().name, wrong.name, good.name), 1);
+    target.copy.fetch(
+        target.name, request(List.of(file), List.of(start().name, wrong.name, good.name), 1));
 
     assertEquals(-1, target.store.open(file).whole().mismatch(good.store.open(file).whole()));
   }
@@ -84,7 +86,7 @@ class FileCopyTest {
       var failure =
           assertThrows(
               SeqshardException.class,
-              () -> target.copy.fetch(target.name, List.of(file), List.of(name), 1));
+              () -> target.copy.fetch(target.name, request(List.of(file), List.of(name), 1)));
 
       assertEquals(ErrorCode.UNAVAILABLE, failure.code());
       assertTrue(failure.getMessage().contains("went down"), failure.getMessage());
@@ -96,12 +98,13 @@ class FileCopyTest {
   void claimedFileIsNotDeleted() {
     Node node = start();
     FileRef file = write(node, 10);
-    node.copy.fetch(node.name, List.of(file), List.of(), 7);
+    node.copy.fetch(node.name, request(List.of(file), List.of(), 7));
 
     assertFalse(node.copy.claims().deleteUnlessClaimed(file.getName(), 7));
     assertTrue(node.copy.claims().deleteUnlessClaimed(file.getName(), 8));
     assertThrows(
-        SeqshardException.class, () -> node.copy.fetch(node.name, List.of(file), List.of(), 9));
+        SeqshardException.class,
+        () -> node.copy.fetch(node.name, request(List.of(file), List.of(), 9)));
   }
 
   private Node start() {
@@ -120,5 +123,13 @@ class FileCopyTest {
       out.write(body);
       return out.finish();
     }
+  }
+
+  private static FetchRequest request(List<FileRef> files, List<String> sources, long claim) {
+    return FetchRequest.newBuilder()
+        .addAllFiles(files)
+        .addAllSources(sources)
+        .setClaim(claim)
+        .build();
   }
 }

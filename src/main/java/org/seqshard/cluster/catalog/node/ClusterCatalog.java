@@ -22,8 +22,8 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
-import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.VoterService;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
@@ -96,12 +96,14 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
     peerService =
-        new PeerService(history, follower, watch, peers, submitter, joins, voter, voterChanges, applier);
+        new PeerService(
+            history, follower, watch, peers, submitter, joins, voter, voterChanges, applier);
   }
 
   /** The longest that a query of this cluster waits for a lease. */
   public static Duration longestWait(CatalogState state) {
-    return Duration.ofNanos(StateHolds.PATIENCE_WHILE_EXPECTING * Intervals.of(state).patienceNanos());
+    return Duration.ofNanos(
+        StateHolds.PATIENCE_WHILE_EXPECTING * Intervals.of(state).patienceNanos());
   }
 
   private static ThreadFactory threads(String name) {

@@ -6,8 +6,8 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.wire.ForwardRequest;
@@ -41,7 +41,9 @@ final class PeerService extends NewsService {
 
   @Override
   GlanceReply.Builder standing() {
-    return GlanceReply.newBuilder().setLeads(voter.leads()).setSettledIndex(voterChanges.settledIndex());
+    return GlanceReply.newBuilder()
+        .setLeads(voter.leads())
+        .setSettledIndex(voterChanges.settledIndex());
   }
 
   @Override

@@ -9,8 +9,8 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.raft.Committed;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
-import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.seqshard.cluster.catalog.voters.Voter;
+import org.seqshard.cluster.catalog.voters.VoterChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +29,12 @@ final class VoterDuties {
   private volatile boolean withoutLostVoters;
   private String lastFailure = "";
 
-  VoterDuties(String name, Committed committed, Voter voter, VoterChanges voterChanges, Regrouping regrouping) {
+  VoterDuties(
+      String name,
+      Committed committed,
+      Voter voter,
+      VoterChanges voterChanges,
+      Regrouping regrouping) {
     this.name = name;
     this.committed = committed;
     this.voter = voter;
