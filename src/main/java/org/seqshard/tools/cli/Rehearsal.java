@@ -1,4 +1,9 @@
 package org.seqshard.tools.cli;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.tools.synth.Motifs;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,10 +26,17 @@ import org.seqshard.tools.cli.local.Ports;
  */
 public final class Rehearsal {
   private static final int NODES = 4;
-  private static final String COHORT = " --size 600K";
+  private static final int BASES = 2_000_000;
+  private static final String COHORT = " --size " + BASES;
+
+  /** With these the cohort has several ranges a node, and turns deep at its second batch. */
+  private static final long RANGE_BYTES = 4 << 20;
+
+  private static final int DEEP_AT = 64;
+  private static final int REPEATS = 400;
   private static final List<String> COMMANDS =
       List.of(
-          "synth --load --samples 256 --batch 64" + COHORT,
+          "synth --load --samples 384 --batch 64" + COHORT,
           "bench --rate 100,400,800 --warm-up 0 --seconds 5 --connections 8 --patience 5000 --check 0"
               + COHORT);
 
@@ -57,8 +69,12 @@ public final class Rehearsal {
               node.join();
               return node;
             });
+    List<String> busy = List.of("@" + args[1] + "/jvm/busy.options");
     for (String command : COMMANDS) {
-      rehearsal.run(args[1], List.of("@" + args[1] + "/jvm/busy.options"), command.split(" "));
+      rehearsal.run(args[1], busy, command.split(" "));
+    }
+    for (String track : List.of(Cohort.GENE, Cohort.PROMOTER)) {
+      rehearsal.run(args[1], busy, "query", "--search", "local", repeatsIn(track));
     }
     rehearsal.run(
         args[1],
@@ -71,8 +87,23 @@ public final class Rehearsal {
     System.exit(0);
   }
 
+  /** So small a genome has no repeat that the planner would seek in the local suffixes. */
+  private static String repeatsIn(String track) {
+    var motifs = new Motifs(new Cohort(CohortSpec.related(1, BASES)), 1);
+    var random = new SplittableRandom(1);
+    return Stream.generate(() -> motifs.repeat(random))
+        .limit(REPEATS)
+        .collect(
+            Collectors.joining(
+                "', '",
+                "SELECT sample, count(*) FROM matches WHERE motif IN ('",
+                "') AND mismatches <= 2 AND inside(locus, '" + track + "') GROUP BY sample"));
+  }
+
   private NodeSetup setup(int index) {
-    var founding = new Founding(new SettingsOptions().settings(), token);
+    var settings = new SettingsOptions().settings().toBuilder();
+    var founding =
+        new Founding(settings.setRangeBytes(RANGE_BYTES).setDeepAt(DEEP_AT).build(), token);
     return new NodeSetup(
         folder.resolve("node-" + index),
         addresses.get(index),
