@@ -38,6 +38,7 @@ record WarmUp(Catalog catalog, Engines engines, Sql sql) {
   private static final int USUAL_MISMATCHES = 2;
 
   void run() {
+    engines.gateway().keepConnected();
     if (!catalog.current().dataset().samples().isEmpty()) {
       // Or the first census of a repeat would wait for a handshake with every node of a copy.
       engines.gateway().meetReplicas(catalog.current(), Timing.CALL);

@@ -54,7 +54,7 @@ final class SimulatedCluster {
     names.forEach(name -> serving.add(start(name)));
     all.forEach(this::route);
     all.forEach(SimulatedNode::pretendToBeWarm);
-    world.runFor(6 * SECOND + 2L * ranges * Timing.HANDSHAKE_GAP);
+    world.runFor(6 * SECOND + 3L * ranges * Timing.HANDSHAKE_GAP);
     world.atRandom(COMMIT_GAP, this::commit);
   }
 

@@ -55,9 +55,10 @@ public final class Timing {
   public static final long HANDSHAKE_PLACE = SECOND;
 
   /**
-   * Finds the dead connections of calls that have no deadline, and whose node nobody asks about.
+   * Finds the dead connections of calls that have no deadline, and whose node nobody asks about. It
+   * also keeps the way open through tunnels and firewalls, which may forget a flow after 30 s.
    */
-  static final long KEEP_ALIVE = 30 * SECOND;
+  static final long KEEP_ALIVE = 20 * SECOND;
 
   static final long KEEP_ALIVE_ANSWER = 10 * SECOND;
 

@@ -1,5 +1,7 @@
 package org.seqshard.query.gateway;
 
+import static org.seqshard.cluster.net.Timing.MILLI;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
@@ -31,6 +33,7 @@ final class Call {
   private final long startNanos;
   private volatile long endNanos;
   private volatile long busyNanos;
+  private volatile long heldNanos;
   private volatile boolean answered;
   private boolean isLong;
   private long workNanos;
@@ -145,6 +148,20 @@ final class Call {
     overdue = true;
   }
 
+  /** For the log, in milliseconds since its step began. */
+  String describe(long stepNanos) {
+    return "%s%s ranges=%d sent=%d"
+            .formatted(
+                delegated ? "sum@" : node.isOwn() ? "own@" : "",
+                node.peer().name(),
+                needs.size(),
+                (startNanos - stepNanos) / MILLI)
+        + (answered
+            ? " back=%d held=%d busy=%d"
+                .formatted((endNanos - stepNanos) / MILLI, heldNanos / MILLI, busyNanos / MILLI)
+            : node.connected() ? " unanswered" : " unconnected");
+  }
+
   void answered(ShardAnswer answer) {
     if (!answer.getErrorCode().isEmpty()) {
       var code = ErrorCode.valueOf(answer.getErrorCode());
@@ -154,6 +171,7 @@ final class Call {
     if (answer.getEnd()) {
       endNanos = node.network().clock().nanos();
       busyNanos = answer.getBusyNanos();
+      heldNanos = answer.getHeldNanos();
       answered = true;
     }
     events.add(new Replied(this, answer.getReply()));

@@ -9,13 +9,11 @@ import org.seqshard.cluster.net.Clock;
 import org.seqshard.cluster.net.Timing;
 
 /**
- * Connects, a node at a time, to each range's first replica and then to its second. A gateway of a
- * large cluster may need a node only once a minute, and a hedge that must first shake hands comes
+ * Connects, a node at a time, to each range's first replica and then to its next ones. A gateway of
+ * a large cluster may need a node only once a minute, and a hedge that must first shake hands comes
  * too late. Thread-safe.
  */
 final class ConnectAhead {
-  private static final int REPLICAS = 2;
-
   private final Clock clock;
   private Queue<NodeLink> left = new ArrayDeque<>();
   private boolean running;
@@ -27,7 +25,7 @@ final class ConnectAhead {
   /** Replaces the routes of earlier calls. */
   void to(List<Route> routes) {
     Set<NodeLink> links = new LinkedHashSet<>();
-    for (int place = 0; place < REPLICAS; place++) {
+    for (int place = 0; place < ReplicaChoice.REGULAR_PEERS; place++) {
       for (Route route : routes) {
         route.replicas().stream()
             .filter(NodeLink::upInCatalog)
@@ -48,15 +46,14 @@ final class ConnectAhead {
 
   private synchronized void step() {
     long now = clock.nanos();
-    left.removeIf(NodeLink::connected);
+    left.removeIf(link -> link.connected() || !link.upInCatalog());
     running = !left.isEmpty();
     if (running) {
       clock.after(Timing.HANDSHAKE_GAP, this::step);
     }
     for (NodeLink next : left) {
-      if (next.peer().mayBeMet(now)) {
+      if (next.connectSoon(now)) {
         left.remove(next);
-        next.connectSoon(now);
         return;
       }
     }

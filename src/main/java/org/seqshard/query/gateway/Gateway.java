@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Network;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.engine.Dataset;
@@ -38,6 +40,7 @@ public final class Gateway {
   private final int maxFanOut;
   private final Map<String, NodeLink> links = new ConcurrentHashMap<>();
   private final KnownChroms knownChroms = new KnownChroms();
+  private final AtomicBoolean connectDue = new AtomicBoolean();
   private volatile @Nullable Layout lastLayout;
 
   public Gateway(Catalog catalog, Network network, ShardService ownShard) {
@@ -51,6 +54,26 @@ public final class Gateway {
     this.shared = new NodeLink.Shared(network);
     this.connectAhead = new ConnectAhead(network.clock());
     this.maxFanOut = maxFanOut;
+  }
+
+  /**
+   * From now on, follows the catalog with no query to prompt it. Or the first censuses after a load
+   * would wait for a handshake with every node of a copy.
+   */
+  public void keepConnected() {
+    catalog.onChange(_ -> connectSoon());
+    connectSoon();
+  }
+
+  private void connectSoon() {
+    if (connectDue.compareAndSet(false, true)) {
+      shared.network().clock().after(Timing.SECOND, () -> Thread.startVirtualThread(this::connect));
+    }
+  }
+
+  private void connect() {
+    connectDue.set(false);
+    connectAhead.to(currentLayout().routes().toList());
   }
 
   /** To be served beside the shard service. */
@@ -139,7 +162,6 @@ public final class Gateway {
     if (layout == null || !layout.shows(state)) {
       layout = new Layout(state, this::links, layout);
       lastLayout = layout;
-      connectAhead.to(layout.routes().toList());
     }
     return layout;
   }

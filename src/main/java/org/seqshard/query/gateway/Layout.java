@@ -24,7 +24,7 @@ final class Layout {
       this(
           routes,
           routes.stream().mapToLong(r -> r.range().getLow().getKey()).toArray(),
-          routes.stream().mapToLong(r -> Ranges.bytes(r.range())).sum());
+          routes.stream().mapToLong(Route::bytes).sum());
     }
 
     /** The last range that may hold the key. */

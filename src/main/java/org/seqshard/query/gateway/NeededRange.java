@@ -41,12 +41,12 @@ final class NeededRange {
 
   /** A range that needs no look-ups or candidates of its own. */
   static NeededRange whole(Route route) {
-    return new NeededRange(route, route.read().build());
+    return new NeededRange(route, route.whole());
   }
 
   /** A range with its look-ups or candidates. */
   static NeededRange of(Route route, ByteString items) {
-    return new NeededRange(route, route.read().setItems(items).build());
+    return new NeededRange(route, route.whole().toBuilder().setItems(items).build());
   }
 
   Route route() {

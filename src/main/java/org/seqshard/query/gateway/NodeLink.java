@@ -98,15 +98,17 @@ final class NodeLink implements Peer.Line {
     return shardPipe();
   }
 
-  /** Connects ahead of need, if few handshakes are under way. */
-  void connectSoon(long now) {
+  /** Connects ahead of need, if few handshakes are under way. Returns whether it began to. */
+  boolean connectSoon(long now) {
     if (!hasPipe()
         && upInCatalog()
         && peer.mayBeMet(now)
         && handshakes.hasRoom(false, listened(now))) {
       peer.use(this);
       peer.ping(now);
+      return true;
     }
+    return false;
   }
 
   private boolean hasPipe() {

@@ -45,7 +45,7 @@ final class PartialSumService extends PartialSumGrpc.PartialSumImplBase {
     List<NeededRange> needs = new ArrayList<>();
     for (RangeRead read : request.getRangesList()) {
       Route route = layout.route(read.getRange());
-      if (route != null && route.fileSet() == read.getFileSet()) {
+      if (route != null && route.whole().getFileSet() == read.getFileSet()) {
         needs.add(new NeededRange(route, read));
       }
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the one that should answer soonest. So its peers stay few however many replicas there are.
  */
 final class ReplicaChoice {
-  private static final int REGULAR_PEERS = 3;
+  static final int REGULAR_PEERS = 3;
 
   /** A long step is shared with one more of a range's replicas for each so much of its work. */
   private static final long NANOS_A_FURTHER_PEER = 200_000_000;

@@ -1,13 +1,26 @@
 package org.seqshard.query.gateway;
 
 import java.util.List;
+import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeRead;
 
-/** A range with the name of its set of files, and its replicas in this gateway's order. */
-record Route(Range range, long fileSet, List<NodeLink> replicas) {
-  /** The start of a request for this range. */
-  RangeRead.Builder read() {
-    return RangeRead.newBuilder().setRange(range.getId()).setFileSet(fileSet);
+/**
+ * A range with its replicas in this gateway's order. It outlasts changes to other ranges, so what
+ * takes a pass over the files is kept here.
+ *
+ * @param whole the request for the range, which names its set of files
+ */
+record Route(Range range, RangeRead whole, List<NodeLink> replicas, long bytes, long localRuns) {
+  Route(Range range, long fileSet, List<NodeLink> replicas) {
+    this(
+        range,
+        RangeRead.newBuilder().setRange(range.getId()).setFileSet(fileSet).build(),
+        replicas,
+        Ranges.bytes(range),
+        range.getFilesList().stream()
+            .filter(file -> LocalSuffixes.KINDS.containsValue(file.getKind()))
+            .count());
   }
 }

@@ -75,6 +75,7 @@ final class Scatter implements AutoCloseable {
   private final long startNanos;
   private long lookNanos;
   private long neededNanos;
+  private int callsMade;
   private boolean lookPutOff;
 
   Scatter(RangeWork errand, Context context) {
@@ -217,6 +218,7 @@ final class Scatter implements AutoCloseable {
     neededNanos = Math.max(neededNanos, call.neededNanos());
     if (isDone() && !errand.streams()) {
       context.queued.accept(Math.max(0, now - startNanos - neededNanos));
+      SlowSteps.ended(errand, callsMade, call, calls, startNanos, now);
     }
     return true;
   }
@@ -322,6 +324,7 @@ final class Scatter implements AutoCloseable {
 
   private void start(Call call) {
     hedges.earn();
+    callsMade++;
     calls.add(call);
     call.start(errand);
   }

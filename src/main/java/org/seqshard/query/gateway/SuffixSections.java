@@ -36,11 +36,7 @@ final class SuffixSections {
       byTrack.computeIfAbsent(section.getTrack(), track -> scope(track, deep, indexes, stride));
     }
     this.whole = byTrack.getOrDefault(Sections.NO_TRACK, new Scope("", List.of(), 0, 0));
-    this.localRuns =
-        bins.routes().stream()
-            .flatMap(route -> route.range().getFilesList().stream())
-            .filter(file -> LocalSuffixes.KINDS.containsValue(file.getKind()))
-            .count();
+    this.localRuns = bins.routes().stream().mapToLong(Route::localRuns).sum();
   }
 
   private static Scope scope(

@@ -27,6 +27,7 @@ public final class Replies {
   private final Cancellation cancellation = new Cancellation();
   private final Semaphore room = new Semaphore(WINDOW);
   private final boolean onBorrowedThread;
+  private final long beganNanos = System.nanoTime();
   private long busyNanos;
 
   Replies(long call, Consumer<ShardAnswer.Builder> out, boolean onBorrowedThread) {
@@ -56,7 +57,8 @@ public final class Replies {
   private void finish(Supplier<ShardReply> work) {
     try {
       cancellation.check();
-      out.accept(answer().setReply(work.get()).setBusyNanos(busyNanos).setEnd(true));
+      var last = answer().setReply(work.get()).setEnd(true);
+      out.accept(last.setBusyNanos(busyNanos).setHeldNanos(System.nanoTime() - beganNanos));
     } catch (SeqshardException e) {
       fail(e.code(), e.getMessage());
     } catch (RuntimeException | Error e) {

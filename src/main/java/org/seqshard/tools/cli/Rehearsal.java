@@ -1,16 +1,13 @@
 package org.seqshard.tools.cli;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.seqshard.tools.synth.Cohort;
-import org.seqshard.tools.synth.CohortSpec;
-import org.seqshard.tools.synth.Motifs;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
 import org.seqshard.common.InParallel;
@@ -18,6 +15,9 @@ import org.seqshard.server.Addresses;
 import org.seqshard.server.Node;
 import org.seqshard.server.NodeSetup;
 import org.seqshard.tools.cli.local.Ports;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.tools.synth.Motifs;
 
 /**
  * A short life of a cluster, from which the JVM makes a node's ahead-of-time cache. The cache holds
