@@ -66,7 +66,7 @@ final class Rewrites {
             .filter(range -> !tasks.isResting(range) && !isBeingCopied.test(range))
             .sorted(Comparator.comparingInt(Range::getFilesCount).reversed())
             .toList();
-    Set<Integer> tooLarge = own.isEmpty() ? Set.of() : tooLarge(survey);
+    Set<Integer> tooLarge = own.isEmpty() ? Set.of() : tooLarge(survey, policy);
     for (Range range : own) {
       boolean splits =
           tooLarge.contains(range.getId())
@@ -135,13 +135,15 @@ final class Rewrites {
   }
 
   /** The ranges over the limit, and the largest others while the nodes have too few to share. */
-  private static Set<Integer> tooLarge(Survey survey) {
+  private static Set<Integer> tooLarge(Survey survey, MergePolicy policy) {
     CatalogState state = survey.state();
     long limit = state.settings().getRangeBytes();
+    // A split holds up the next build, and unmerged files overstate a range's size.
+    long most = policy == MergePolicy.LOADING ? 2 * limit : limit;
     Set<Integer> ids = new HashSet<>();
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       List<Range> ranges = state.ranges(kind);
-      ranges.stream().filter(r -> Ranges.bytes(r) > limit).forEach(range -> ids.add(range.getId()));
+      ranges.stream().filter(r -> Ranges.bytes(r) > most).forEach(range -> ids.add(range.getId()));
       int lacking = least(kind, survey) - ranges.size();
       if (lacking > 0) {
         ranges.stream()

@@ -55,8 +55,8 @@ public final class Assigner {
   public Optional<AssignGroups> changes() {
     var assign = AssignGroups.newBuilder().setBasis(state.index());
     for (List<Team> inOrder : byLayer(teams.values(), team -> team.layer)) {
-      List<Team> layer =
-          inOrder.getFirst().layer.isBins() && isLoading() ? inOrder : joinSmall(inOrder);
+      boolean waits = isLoading() && !sizes.isOnEveryNode(inOrder.getFirst().layer);
+      List<Team> layer = waits ? inOrder : joinSmall(inOrder);
       halveLarge(layer);
       arrange(List.copyOf(hosts.values()), layer);
       for (Team team : layer) {
@@ -111,7 +111,8 @@ public final class Assigner {
   }
 
   /**
-   * Cells are formed between loads. Each of their many copies would receive every batch and merge.
+   * Groups are joined between loads. Each of a cell's many copies would receive every batch and
+   * merge, and small groups of a growing cohort would soon be halved again.
    */
   private boolean isLoading() {
     long now = System.currentTimeMillis();

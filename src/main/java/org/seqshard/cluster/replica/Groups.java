@@ -108,6 +108,10 @@ public final class Groups {
     return Math.min(2 * nodes, bins ? MOST_BIN_RANGES_FOR_NODES : FIRST_SUFFIX_RANGES);
   }
 
+  boolean isOnEveryNode(Layer layer) {
+    return wholeLayerRoom.containsKey(layer);
+  }
+
   int least(Layer layer) {
     return layer.isBins() && share == 0 ? BIN_GROUPS_A_NODE * members : 1;
   }

@@ -1,13 +1,17 @@
 package org.seqshard.ingest.build;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.wire.Addition;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.BuildReport;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.TaskResult;
 
 /** How far one try at a build has come, for people who wait and for the log. Thread-safe. */
@@ -15,6 +19,7 @@ public final class BuildProgress {
   private final BuildReport.Builder report;
   private final Stopwatch all = Stopwatch.createStarted();
   private final Map<String, Long> millisByStep = new LinkedHashMap<>();
+  private final Map<String, LongSummaryStatistics> taskMillis = new LinkedHashMap<>();
   private long stepBeganMillis;
   private long longestPullMillis;
   private int failures;
@@ -39,7 +44,12 @@ public final class BuildProgress {
     stepBeganMillis = now;
   }
 
-  synchronized void note(TaskResult result) {
+  synchronized void note(Order order, TaskResult result, Duration took) {
+    if (order.hasMake()) {
+      taskMillis
+          .computeIfAbsent(report.getStep(), _ -> new LongSummaryStatistics())
+          .accept(took.toMillis());
+    }
     longestPullMillis = Math.max(longestPullMillis, result.getPullMillis());
   }
 
@@ -72,7 +82,18 @@ public final class BuildProgress {
 
   synchronized String summary() {
     endStep();
-    return "%d samples took, in ms: %s. The longest pull took %d. %d orders failed.%s"
-        .formatted(report.getSamples(), millisByStep, longestPullMillis, failures, lastFailure);
+    return "%d samples took, in ms: %s. Tasks: %s. The longest pull took %d. %d orders failed.%s"
+        .formatted(
+            report.getSamples(),
+            millisByStep,
+            Maps.transformValues(taskMillis, BuildProgress::describe),
+            longestPullMillis,
+            failures,
+            lastFailure);
+  }
+
+  private static String describe(LongSummaryStatistics tasks) {
+    return "%d of %.0f, the longest %d"
+        .formatted(tasks.getCount(), tasks.getAverage(), tasks.getMax());
   }
 }

@@ -36,6 +36,9 @@ import org.seqshard.wire.SuffixTask;
 
 /** The stages of a build, in order. */
 public record BuildSteps(Build build, CatalogState parent) {
+  /** From 200 human genomes to 9,000, the entries for variants grow about so many times. */
+  private static final int VARIANTS_GROWTH = 8;
+
   /** Returns the commit's changes to ranges. */
   public CommitVersion run(BinTask task) {
     boolean first = parent.ranges().isEmpty();
@@ -121,11 +124,14 @@ public record BuildSteps(Build build, CatalogState parent) {
             .toList());
   }
 
-  /** Of equal sizes, and at most half full. */
+  /** Of equal sizes, and at most half full. Those of variants leave room for the cohort to grow. */
   private List<Range> firstSuffixRanges(Section section, List<SectionRun> runs) {
     long entries = runs.stream().mapToLong(SectionRun::getEntries).sum();
     int members = (int) parent.nodes().values().stream().filter(n -> !n.getDraining()).count();
-    long bySize = 2 * SuffixRuns.bytesFor(entries) / parent.settings().getRangeBytes();
+    long bytes = 2 * SuffixRuns.bytesFor(entries);
+    long rangeBytes = parent.settings().getRangeBytes();
+    long grown = section.getText() == Section.Text.VARIANT ? VARIANTS_GROWTH * bytes : 0;
+    long bySize = Math.max(bytes / rangeBytes, Math.min(grown / rangeBytes, members / 2));
     int least =
         section.getTrack().equals(Sections.NO_TRACK)
             ? Groups.leastRanges(RangeKind.SUFFIX_RANGE, members)

@@ -2,6 +2,7 @@ package org.seqshard.ingest.build;
 
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.transfer.NodeCalls;
@@ -28,11 +30,11 @@ public final class BuildTurns {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
   public static final int MOST_WAITING = 64;
 
-  /**
-   * For each node ahead in the queue, which may be slow to hear of its turn or have given up. And
-   * for all waiting splits together, counted from the last that was made.
-   */
+  /** For each node ahead in the queue, which may be slow to hear of its turn or have given up. */
   private static final Duration TURN_KEPT_FOR = Duration.ofSeconds(5);
+
+  /** To cut and copy what the last build added to a range, were that all of its bytes. */
+  private static final long SPLIT_NANOS_A_BYTE = 100;
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -153,9 +155,8 @@ public final class BuildTurns {
       List<String> queue = state.head().getBuildQueueList();
       long ahead =
           queue.stream().takeWhile(n -> !n.equals(self)).filter(n -> !calls.isGone(n)).count();
-      if (free
-          && unused.elapsed().compareTo(TURN_KEPT_FOR.multipliedBy(ahead + Math.min(1, splits)))
-              >= 0) {
+      Duration kept = TURN_KEPT_FOR.multipliedBy(ahead).plus(gapForSplits(state));
+      if (free && unused.elapsed().compareTo(kept) >= 0) {
         var begin =
             BeginBuild.newBuilder()
                 .setBuilder(catalog.self())
@@ -171,6 +172,18 @@ public final class BuildTurns {
       }
       Tries.pause(LOOK_EVERY);
     }
+  }
+
+  /**
+   * For all waiting splits together, counted from the last that was made. Those that miss it would
+   * take turns of their own, one after another.
+   */
+  private static Duration gapForSplits(CatalogState state) {
+    return state.head().getWaitingSplitsList().stream()
+        .flatMap(id -> state.range(id).stream())
+        .map(range -> TURN_KEPT_FOR.plusNanos(Ranges.bytes(range) * SPLIT_NANOS_A_BYTE))
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   /** Returns the command's index, unless another got ahead of it. */

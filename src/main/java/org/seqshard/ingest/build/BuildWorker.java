@@ -26,7 +26,10 @@ public record BuildWorker(
   public TaskResult obey(Order order) {
     Site site = sites.of(order.getWork());
     return switch (order.getStepCase()) {
-      case MAKE -> makeOnce(order, site);
+      case MAKE -> {
+        learn(order.getMake(), site);
+        yield order.getMake().hasRange() ? makeOnce(order, site) : TaskResult.getDefaultInstance();
+      }
       case SPREAD -> TaskResult.newBuilder().setSpread(copy.spread(order.getSpread())).build();
       case KEEP -> {
         fetchInputs(order);
@@ -60,11 +63,14 @@ public record BuildWorker(
     copy.fetch(self, order.getInputs().toBuilder().setClaim(order.getWork()).build());
   }
 
-  private TaskResult makeOnce(Order order, Site site) {
-    Order.Make make = order.getMake();
+  private static void learn(Order.Make make, Site site) {
     if (!make.getStage().isEmpty()) {
       site.stages().computeIfAbsent(make.getStageKey(), _ -> PackedStages.unpack(make.getStage()));
     }
+  }
+
+  private TaskResult makeOnce(Order order, Site site) {
+    Order.Make make = order.getMake();
     Cancellation stop =
         site.stops()
             .compute(

@@ -2,16 +2,19 @@ package org.seqshard.ingest.build;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.Foreground;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.table.World;
 import org.seqshard.ingest.transfer.BuildSpaces;
@@ -22,6 +25,16 @@ import org.seqshard.wire.TaskResult;
 
 /** The real cluster, as one try at a build sees it. Closing it drops the calls still open. */
 final class LiveWorld implements World, AutoCloseable {
+  /**
+   * A stage for each of 400 nodes at once would fill the link for seconds, and the pings behind
+   * them would find every node silent.
+   */
+  private static final int MOST_STAGE_BYTES_UNDER_WAY = 8 << 20;
+
+  /** A smaller stage is not worth a call of its own. */
+  private static final int LARGE_STAGE_BYTES = 16 << 10;
+
+  private final Semaphore stageBytes = new Semaphore(MOST_STAGE_BYTES_UNDER_WAY, true);
   private final Catalog catalog;
   private final NodeCalls calls;
   private final BuildTurns.Turn turn;
@@ -63,14 +76,38 @@ final class LiveWorld implements World, AutoCloseable {
     callers.execute(
         () -> {
           try {
-            TaskResult result = calls.call(node, stub -> stub.obey(order));
-            progress.note(result);
+            Order rest = sendLargeStage(node, order);
+            var took = Stopwatch.createStarted();
+            TaskResult result = calls.call(node, stub -> stub.obey(rest));
+            progress.note(order, result, took.elapsed());
             answers.add(() -> done.accept(result));
           } catch (SeqshardException e) {
             progress.note(e);
             answers.add(() -> failed.accept(e));
           }
         });
+  }
+
+  /** Returns what is left of the order. */
+  private Order sendLargeStage(String node, Order order) {
+    int bytes = Math.min(order.getMake().getStage().size(), MOST_STAGE_BYTES_UNDER_WAY / 2);
+    if (bytes < LARGE_STAGE_BYTES) {
+      return order;
+    }
+    var stage = order.getMake().toBuilder().clearRange();
+    Order learn = Order.newBuilder().setWork(order.getWork()).setMake(stage).build();
+    try {
+      stageBytes.acquire(bytes);
+    } catch (InterruptedException e) {
+      throw Workers.stopping(e);
+    }
+    try {
+      Foreground.giveWay(bytes);
+      var _ = calls.call(node, stub -> stub.obey(learn));
+    } finally {
+      stageBytes.release(bytes);
+    }
+    return order.toBuilder().setMake(order.getMake().toBuilder().clearStage()).build();
   }
 
   @Override

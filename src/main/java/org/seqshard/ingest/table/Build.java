@@ -85,7 +85,7 @@ public final class Build {
       Row row = rows.computeIfAbsent(bare, _ -> new Row(range, anew || range.getId() == 0));
       keys.put(row, hash(stageKey, bare.toByteArray()) | 1);
     }
-    var making = new Making(world, builders, copying, stage, keys, recalled);
+    var making = new Making(world, builders, copying, stage, keys, recalled, crew);
     for (int kept; (kept = making.step(crew)) < keys.size(); await()) {
       world.report(step, kept, keys.size());
       for (Row row : rows.values()) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
@@ -71,12 +70,11 @@ final class Making {
     @Nullable SeqshardException failure;
     boolean kept;
 
-    Task(Row row, long key) {
+    Task(Row row, long key, Crew crew) {
       this.row = row;
       this.key = key;
       this.before = row.output;
-      this.bytes =
-          Ranges.bytes(row.range) + before.files.stream().mapToLong(FileRef::getBytes).sum();
+      this.bytes = Ranges.bytes(row.input(crew, before));
     }
   }
 
@@ -90,7 +88,8 @@ final class Making {
       Copying copying,
       Stage stage,
       Map<Row, Long> keys,
-      Map<Long, Set<String>> recalled) {
+      Map<Long, Set<String>> recalled,
+      Crew crew) {
     this.world = world;
     this.lanes = lanes;
     this.copying = copying;
@@ -98,7 +97,7 @@ final class Making {
     this.shuffles = stage.getStagedCount() > 0;
     this.stageKey = Hashing.farmHashFingerprint64().hashBytes(this.stage.toByteArray()).asLong();
     this.recalled = recalled;
-    keys.forEach((row, key) -> tasks.put(row, new Task(row, key)));
+    keys.forEach((row, key) -> tasks.put(row, new Task(row, key, crew)));
   }
 
   /** Sends the orders that are due, and returns how many tasks are kept. */

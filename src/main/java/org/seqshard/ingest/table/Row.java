@@ -2,15 +2,20 @@ package org.seqshard.ingest.table;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeFiles;
-import org.seqshard.wire.RangeKind;
 
 /** One range's row of the table. */
 final class Row {
+  private static final Set<FileKind> BUILT_ON = Set.of(FileKind.TEXT, FileKind.MARKS);
+
   final Range range;
 
   /** Whether the output is all that the range is to have, and no addition. */
@@ -23,13 +28,16 @@ final class Row {
     this.whole = whole;
   }
 
-  /** The range as the next task is to see it. A suffix run is made without the earlier ones. */
+  /**
+   * The range as the next task is to see it. Only a task that rewrites it reads more than its text
+   * and marks, so a node that is no replica has little to fetch.
+   */
   Range input(Crew crew, Output made) {
-    var input = crew.now(range).toBuilder();
-    if (range.getKind() == RangeKind.SUFFIX_RANGE || (whole && !made.results.isEmpty())) {
-      input.clearFiles();
-    }
-    return input.addAllFiles(made.files).build();
+    Range now = crew.now(range);
+    Stream<FileRef> read =
+        now.getFilesList().stream()
+            .filter(file -> whole ? made.results.isEmpty() : BUILT_ON.contains(file.getKind()));
+    return now.toBuilder().clearFiles().addAllFiles(read.toList()).addAllFiles(made.files).build();
   }
 
   /** The holders that a commit could name now. Some may be down, and keep their place. */
