@@ -165,8 +165,35 @@ paths:
         - { name: template, in: query, required: true, schema: { type: string }, description: From the template's receipt }
         - { name: purged, in: query, schema: { type: integer }, description: From the template's receipt }
         - { name: from, in: query, required: true, schema: { type: string }, description: The URL of a node that has it }
+        - { name: beside, in: query, schema: { type: integer }, description: "With more other templates in use than this, the node answers 429" }
       responses:
         "200": { description: As for /v1/uploads/template }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/uploads/templates:
+    get:
+      summary: List the templates that this node has kept from earlier loads (admin)
+      responses:
+        "200":
+          description: Each as in its receipt, with the size of its file
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties: { template: { type: string }, purged: { type: integer }, bytes: { type: integer } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/uploads/template-piece:
+    get:
+      summary: Read a piece of a template on this node (admin)
+      parameters:
+        - { name: template, in: query, required: true, schema: { type: string } }
+        - { name: from, in: query, schema: { type: integer, default: 0 }, description: The first byte }
+        - { name: bytes, in: query, schema: { type: integer, default: 4194304, maximum: 4194304 } }
+      responses:
+        "200": { description: "The bytes, or fewer at the template's end" }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/uploads/track:

@@ -22,6 +22,7 @@ import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.GenomeReceipt;
+import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
@@ -47,6 +48,7 @@ import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.PartSource;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Receipts;
+import org.seqshard.ingest.transfer.Templates;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
@@ -80,13 +82,14 @@ public final class Loads implements AutoCloseable {
   private final UploadHolders holders;
   private final IngestService service;
 
-  /** Empties the scratch folder, which is for this object alone. */
+  /** Empties the scratch folder, which is for this object alone, as is "templates" beside it. */
   public Loads(Catalog catalog, Peers peers, FileStore store, Path scratch, FileCopy copy) {
     this.catalog = catalog;
     Workspace.delete(scratch);
     String self = catalog.self().getNode();
     var calls = new NodeCalls(catalog, peers);
-    var uploads = new Uploads(InstantSource.system());
+    var clock = InstantSource.system();
+    var uploads = new Uploads(clock, new Templates(clock, scratch.resolveSibling("templates")));
     var sites = new BuildSpaces(catalog, scratch);
     var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
@@ -102,7 +105,7 @@ public final class Loads implements AutoCloseable {
     this.holders = new UploadHolders(catalog, calls);
     Runnable forgetStaged =
         () -> {
-          uploads.discardAll();
+          uploads.followPurge(catalog.current().head().getPurgedVersion());
           guide.forget();
         };
     var sweeper = new Sweeper(catalog, store, forgetStaged);
@@ -161,8 +164,16 @@ public final class Loads implements AutoCloseable {
     return staging.genome(Form.PACKED, raw, fileName, template, secondUrl);
   }
 
-  public TemplateReceipt copyTemplate(TemplateReceipt earlier, String fromUrl) {
-    return staging.template(earlier, fromUrl);
+  public TemplateReceipt copyTemplate(TemplateReceipt earlier, String fromUrl, long beside) {
+    return staging.template(earlier, fromUrl, beside);
+  }
+
+  public List<KeptTemplate> keptTemplates() {
+    return staging.keptTemplates();
+  }
+
+  public byte[] templatePiece(String name, long from, int bytes) {
+    return staging.templatePiece(name, from, bytes);
   }
 
   public TemplateReceipt uploadTemplate(InputStream raw, Optional<Long> purged) {

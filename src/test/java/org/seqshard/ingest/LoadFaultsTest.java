@@ -235,13 +235,14 @@ class LoadFaultsTest {
         feeder.loads.uploadTemplate(new ByteArrayInputStream(new byte[800]), Optional.empty());
     String url = requireNonNull(cluster.catalog.state().nodes().get(feeder.name)).getHttpUrl();
 
-    assertEquals(receipt, coordinator.loads.copyTemplate(receipt, url));
+    assertEquals(receipt, coordinator.loads.copyTemplate(receipt, url, 0));
     cluster.load(COHORT.samples(0, 2));
     cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
     var _ = coordinator.loads.purge(false, 0, Optional.empty());
 
     var refusal =
-        assertThrows(SeqshardException.class, () -> coordinator.loads.copyTemplate(receipt, url));
+        assertThrows(
+            SeqshardException.class, () -> coordinator.loads.copyTemplate(receipt, url, 0));
     assertEquals(ErrorCode.CONFLICT, refusal.code());
     var name = Optional.of(receipt.template());
     var loss =

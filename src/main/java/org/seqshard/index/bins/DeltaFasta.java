@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.seqshard.index.delta.DeltaCoder;
 import org.seqshard.index.delta.DeltaWriter;
@@ -17,22 +18,29 @@ public final class DeltaFasta {
   private final ByteWriter steps = new ByteWriter();
   private final DeltaWriter writer = new DeltaWriter(steps);
   private final CRC32C checksum = new CRC32C();
-  private final Spill out;
+  private final Consumer<MemorySegment> out;
   private long wordBytes;
   private long deltaBytes;
 
-  private static final class Unrelated extends RuntimeException {
+  /** Ends the reading of a file early. */
+  private static final class Verdict extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    final boolean related;
+
+    Verdict(boolean related) {
+      this.related = related;
+    }
   }
 
-  private DeltaFasta(Spill out) {
+  private DeltaFasta(Consumer<MemorySegment> out) {
     this.out = out;
   }
 
   /** Makes a template of the file's own text, and returns its words. */
   public static MemorySegment found(InputStream fasta, String fileName, Spill words, Spill out)
       throws IOException {
-    var stream = new DeltaFasta(out);
+    var stream = new DeltaFasta(out::write);
     words.write(DeltaCoder.margin());
     GenomePacker.pack(
         fasta,
@@ -51,6 +59,22 @@ public final class DeltaFasta {
   /** False, soon after that shows, if the template would not save half of the bases' bytes. */
   public static boolean code(InputStream fasta, String fileName, TemplateIndex index, Spill out)
       throws IOException {
+    return code(fasta, fileName, index, out::write, Long.MAX_VALUE);
+  }
+
+  /** As {@link #code}, but true as soon as a sixteenth of the template's bytes are saved. */
+  public static boolean startsAlike(InputStream fasta, String fileName, TemplateIndex index)
+      throws IOException {
+    return code(fasta, fileName, index, _ -> {}, index.templateBytes() / 16);
+  }
+
+  private static boolean code(
+      InputStream fasta,
+      String fileName,
+      TemplateIndex index,
+      Consumer<MemorySegment> out,
+      long enoughSaved)
+      throws IOException {
     var stream = new DeltaFasta(out);
     var coder = new DeltaCoder(index, stream.writer);
     // A relative may start with text of its own, for an eighth of the template's length.
@@ -66,12 +90,15 @@ public final class DeltaFasta {
             }
             stream.write(piece);
             if (stream.deltaBytes > stream.wordBytes / 2 + (piece.getLast() ? 0 : grace)) {
-              throw new Unrelated();
+              throw new Verdict(false);
+            }
+            if (stream.wordBytes - stream.deltaBytes > enoughSaved) {
+              throw new Verdict(true);
             }
           });
       return true;
-    } catch (Unrelated _) {
-      return false;
+    } catch (Verdict early) {
+      return early.related;
     }
   }
 
@@ -84,6 +111,6 @@ public final class DeltaFasta {
     if (piece.getLast()) {
       coded.setChecksum((int) checksum.getValue());
     }
-    out.write(MemorySegment.ofArray(PackedFasta.delimited(coded.build())));
+    out.accept(MemorySegment.ofArray(PackedFasta.delimited(coded.build())));
   }
 }

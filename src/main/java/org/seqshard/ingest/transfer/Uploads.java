@@ -31,9 +31,9 @@ public final class Uploads {
 
   private record Kept(Workspace workspace, Instant used) {}
 
-  public Uploads(InstantSource clock) {
+  public Uploads(InstantSource clock, Templates templates) {
     this.clock = clock;
-    this.templates = new Templates(clock);
+    this.templates = templates;
   }
 
   public Templates templates() {
@@ -72,6 +72,7 @@ public final class Uploads {
     for (Addition addition : request.getAdditionsList()) {
       StoredFile file = open(addition.getUpload());
       if (addition.getTrack().isEmpty()) {
+        templates.makeLast(addition.getUpload().getTemplate().getName());
         var genome = new StagedGenome(file);
         int key = DirectoryFiles.keyOf(addition.getSample());
         parts.add(genome.slice(low, high));
@@ -104,9 +105,10 @@ public final class Uploads {
     }
   }
 
-  public void discardAll() {
+  /** Discards all uploads, and the templates from before the purge of this version. */
+  public void followPurge(long purged) {
     kept.keySet().forEach(this::discard);
-    templates.discardAll();
+    templates.discardBefore(purged);
   }
 
   public void expire() {

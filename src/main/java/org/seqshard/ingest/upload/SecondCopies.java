@@ -23,11 +23,10 @@ import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.PendingFile;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Parts;
+import org.seqshard.ingest.transfer.Templates;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
-import org.seqshard.wire.FileKind;
-import org.seqshard.wire.FileRef;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Upload;
@@ -138,10 +137,18 @@ public final class SecondCopies implements AutoCloseable {
     return UploadList.newBuilder().addAllUploads(uploads).build();
   }
 
-  /** While a sender gives this node a template, it pulls none, since that may be the same. */
-  <T> T whileTemplateArrives(Supplier<T> work) {
-    arrivingTemplates.incrementAndGet();
+  /**
+   * While a sender gives this node a template, it pulls none, since that may be the same.
+   *
+   * @param room how many others may be arriving
+   */
+  <T> T whileTemplateArrives(long room, Supplier<T> work) {
+    long others = arrivingTemplates.getAndIncrement();
     try {
+      if (others > room) {
+        throw new SeqshardException(
+            ErrorCode.OVERLOADED, "This node has other senders' templates.");
+      }
       return work.get();
     } finally {
       arrivingTemplates.decrementAndGet();
@@ -155,48 +162,49 @@ public final class SecondCopies implements AutoCloseable {
     try {
       list.getUploadsList().stream()
           .filter(Upload::hasTemplate)
-          .forEach(upload -> receiveTemplate(from, upload.getTemplate().getName()));
+          .forEach(upload -> receiveTemplate(from, upload.getTemplate().getName(), purged));
       var request = PartsRequest.newBuilder().setWholeUploads(list).build();
       try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
         for (int i = 0; i < list.getUploadsCount(); i++) {
           Upload upload = list.getUploads(i);
-          uploads.add(upload, keep(pulled.only().get(i), upload.getFile().getName()));
+          uploads.add(upload, keep(pulled.only().get(i), upload.getFile().getName(), scratch));
         }
       }
     } finally {
-      if (catalog.current().head().getPurgedVersion() != purged) {
-        uploads.discardAll();
+      long newest = catalog.current().head().getPurgedVersion();
+      if (newest != purged) {
+        uploads.followPurge(newest);
       }
     }
   }
 
-  private void receiveTemplate(List<String> from, String name) {
+  private void receiveTemplate(List<String> from, String name, long purged) {
     if (!uploads.templates().hold(name) && arrivingTemplates.get() > 0) {
       throw new SeqshardException(ErrorCode.OVERLOADED, "A template is still arriving.");
     }
-    pullTemplate(from, name);
+    pullTemplate(from, name, purged);
   }
 
   /** Gets a template from other nodes, unless it is here. */
-  void pullTemplate(List<String> from, String name) {
+  void pullTemplate(List<String> from, String name, long purged) {
     if (uploads.templates().hold(name)) {
       return;
     }
     var request = PartsRequest.newBuilder().setWholeTemplate(name).build();
     try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
       MemorySegment whole = pulled.only().getFirst();
-      var file =
-          FileRef.newBuilder().setName(name).setKind(FileKind.TEMPLATE).setBytes(whole.byteSize());
-      uploads.templates().add(file.setFormat(FileFormat.VERSION).build(), keep(whole, name));
+      Templates templates = uploads.templates();
+      templates.add(
+          Templates.fileOf(name, whole.byteSize()), keep(whole, name, templates.folder()), purged);
     }
   }
 
-  private Workspace keep(MemorySegment whole, String name) {
-    return writers.run(() -> write(whole, name));
+  private Workspace keep(MemorySegment whole, String name, Path folder) {
+    return writers.run(() -> write(whole, name, folder));
   }
 
-  private Workspace write(MemorySegment whole, String name) {
-    var workspace = Workspace.within(scratch);
+  private Workspace write(MemorySegment whole, String name, Path folder) {
+    var workspace = Workspace.within(folder);
     try (PendingFile file = workspace.store().receive()) {
       for (long at = 0; at < whole.byteSize(); at += STEP_BYTES) {
         file.write(

@@ -16,6 +16,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
+import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
@@ -29,6 +30,7 @@ import org.seqshard.index.bins.GenomeStager;
 import org.seqshard.index.bins.Guide;
 import org.seqshard.index.delta.Template;
 import org.seqshard.index.regions.TrackStager;
+import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.ingest.export.StoredSample;
@@ -89,11 +91,19 @@ public final class Staging implements AutoCloseable {
   /** Takes the words of a {@link Template}, unless a purge has come since this one. */
   public TemplateReceipt template(InputStream raw, Optional<Long> purged) {
     long known = purged.orElseGet(() -> catalog.current().head().getPurgedVersion());
-    return takeTemplate(known, () -> admit(workspace -> keepTemplate(raw, workspace)).getName());
+    Path folder = uploads.templates().folder();
+    return takeTemplate(
+        known,
+        Long.MAX_VALUE,
+        () -> admit(folder, workspace -> keepTemplate(raw, workspace, known)).getName());
   }
 
-  /** Gets a template from the node with this URL, which spares its sender's link. */
-  public TemplateReceipt template(TemplateReceipt earlier, String url) {
+  /**
+   * Gets a template from the node with this URL, which spares its sender's link.
+   *
+   * @param beside with more other templates in use than this, the node refuses with OVERLOADED
+   */
+  public TemplateReceipt template(TemplateReceipt earlier, String url, long beside) {
     String holder =
         catalog.current().nodes().values().stream()
             .filter(node -> node.getHttpUrl().equals(url))
@@ -104,34 +114,43 @@ public final class Staging implements AutoCloseable {
                     new SeqshardException(ErrorCode.BAD_INPUT, "No node has the URL " + url + "."));
     return takeTemplate(
         earlier.purged(),
+        beside - uploads.templates().inUseBesides(earlier.template()),
         () -> {
-          seconds.pullTemplate(List.of(holder), earlier.template());
+          seconds.pullTemplate(List.of(holder), earlier.template(), earlier.purged());
           return earlier.template();
         });
   }
 
-  private TemplateReceipt takeTemplate(long purged, Supplier<String> transfer) {
+  private TemplateReceipt takeTemplate(long purged, long room, Supplier<String> transfer) {
     requireNoPurgeSince(purged);
-    String name = seconds.whileTemplateArrives(transfer);
-    try {
-      requireNoPurgeSince(purged);
-    } catch (SeqshardException e) {
-      uploads.templates().discard(name);
-      throw e;
-    }
+    String name = seconds.whileTemplateArrives(room, transfer);
+    uploads.templates().discardBefore(catalog.current().head().getPurgedVersion());
+    requireNoPurgeSince(purged);
     return new TemplateReceipt(name, purged);
   }
 
-  private FileRef keepTemplate(InputStream raw, Workspace workspace) throws IOException {
+  private FileRef keepTemplate(InputStream raw, Workspace workspace, long purged)
+      throws IOException {
     try (FileOutput out = workspace.store().create(FileKind.TEMPLATE)) {
       byte[] buffer = new byte[1 << 16];
       for (int read; (read = raw.read(buffer)) >= 0; ) {
         out.write(MemorySegment.ofArray(buffer).asSlice(0, read));
       }
       FileRef file = out.finish();
-      uploads.templates().add(file, workspace);
+      uploads.templates().add(file, workspace, purged);
       return file;
     }
+  }
+
+  public List<KeptTemplate> keptTemplates() {
+    return uploads.templates().lasting(catalog.current().head().getPurgedVersion());
+  }
+
+  /** Up to so many bytes of a template's words. */
+  public byte[] templatePiece(String name, long from, int bytes) {
+    StoredFile file = uploads.templates().open(name);
+    long start = Math.min(from, file.size());
+    return file.read(start, Math.min(bytes, file.size() - start)).toArray(FileFormat.BYTE);
   }
 
   private void requireNoPurgeSince(long purged) {
@@ -156,6 +175,7 @@ public final class Staging implements AutoCloseable {
     int radius = catalog.current().settings().getBinRadius();
     Optional<StoredFile> words = template.map(uploads.templates()::open);
     return admit(
+        scratch,
         workspace -> {
           Template text = words.map(file -> Template.of(file.readAll())).orElse(Template.NONE);
           var source = new GenomeStager.Source(form, raw, fileName, text);
@@ -194,6 +214,7 @@ public final class Staging implements AutoCloseable {
       InputStream raw, String fileName, RegionOptions options, TrackTarget target) {
     var file = new TrackFile(raw, fileName, options);
     return admit(
+        scratch,
         workspace ->
             switch (target) {
               case TrackTarget.OfUpload upload -> trackOfUpload(file, upload, workspace);
@@ -263,20 +284,20 @@ public final class Staging implements AutoCloseable {
     }
   }
 
-  private <T> T admit(Work<T> work) {
+  private <T> T admit(Path folder, Work<T> work) {
     if (!places.tryAcquire()) {
       throw new SeqshardException(
           ErrorCode.OVERLOADED, "This node is busy with other uploads. Try again, or try another.");
     }
     try {
-      return workers.run(() -> inWorkspace(work));
+      return workers.run(() -> inWorkspace(folder, work));
     } finally {
       places.release();
     }
   }
 
-  private <T> T inWorkspace(Work<T> work) throws IOException {
-    var workspace = Workspace.within(scratch);
+  private <T> T inWorkspace(Path folder, Work<T> work) throws IOException {
+    var workspace = Workspace.within(folder);
     try {
       return work.run(workspace);
     } catch (IOException | RuntimeException | Error e) {

@@ -21,6 +21,8 @@ import org.seqshard.server.http.Route;
 /** Files in and out, and the commits that make versions of them. */
 public record IngestRoutes(Loads loads) {
   private static final long LARGEST_UPLOAD_BYTES = 256L << 30;
+  private static final int LARGEST_PIECE_BYTES = 4 << 20;
+  private static final int STEP_BYTES = 1 << 16;
 
   public List<Route> routes() {
     return List.of(
@@ -28,6 +30,8 @@ public record IngestRoutes(Loads loads) {
         Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
         Route.post("/v1/uploads/template", Access.ADMIN, this::uploadTemplate),
         Route.post("/v1/uploads/template-copy", Access.ADMIN, this::copyTemplate),
+        Route.get("/v1/uploads/templates", Access.ADMIN, this::listTemplates),
+        Route.get("/v1/uploads/template-piece", Access.ADMIN, this::templatePiece),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
         Route.post("/v1/changes", Access.ADMIN, this::commit),
@@ -52,7 +56,32 @@ public record IngestRoutes(Loads loads) {
     var earlier =
         new TemplateReceipt(
             exchange.required("template"), exchange.number("purged", 0, Long.MAX_VALUE).orElse(0L));
-    exchange.sendJson(loads.copyTemplate(earlier, exchange.required("from")));
+    long beside = exchange.number("beside", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
+    exchange.sendJson(loads.copyTemplate(earlier, exchange.required("from"), beside));
+  }
+
+  private void listTemplates(Exchange exchange) throws IOException {
+    exchange.sendJson(loads.keptTemplates());
+  }
+
+  private void templatePiece(Exchange exchange) throws IOException {
+    byte[] piece =
+        loads.templatePiece(
+            exchange.required("template"),
+            exchange.number("from", 0, Long.MAX_VALUE).orElse(0L),
+            exchange
+                .number("bytes", 0, LARGEST_PIECE_BYTES)
+                .map(Long::intValue)
+                .orElse(LARGEST_PIECE_BYTES));
+    exchange.send(
+        "application/octet-stream",
+        out -> {
+          for (int at = 0; at < piece.length; at += STEP_BYTES) {
+            int step = Math.min(STEP_BYTES, piece.length - at);
+            Foreground.giveWay(step);
+            out.write(piece, at, step);
+          }
+        });
   }
 
   private void uploadTemplate(Exchange exchange) throws IOException {

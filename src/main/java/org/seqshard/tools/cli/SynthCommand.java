@@ -7,10 +7,16 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Outcome;
@@ -31,6 +37,9 @@ import picocli.CommandLine.Option;
 final class SynthCommand implements Callable<Integer> {
   private static final int MOST_SAMPLES = 1_000_000;
   private static final int MOST_TRIES = 10;
+
+  /** Bounds the nodes' scratch space where builds are slower than uploads. */
+  private static final int BATCHES_AHEAD = 2;
 
   static final class Destination {
     @Option(names = "--out", paramLabel = "DIR", description = "Write files and samples.tsv here.")
@@ -77,39 +86,63 @@ final class SynthCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Each batch is uploaded while the one before it is built. */
+  /** Uploads go on without a break, and batches commit in their order. */
   private static void load(Loader loader, List<List<SampleInput>> batches, Progress progress) {
-    CompletableFuture<Void> building = CompletableFuture.completedFuture(null);
-    for (List<SampleInput> samples : batches) {
-      var watch = Stopwatch.createStarted();
-      Loader.Batch batch = loader.batch(samples);
-      double uploadSeconds;
-      try {
-        patiently(batch::upload, progress);
-        uploadSeconds = watch.elapsed().toMillis() / 1e3;
-      } finally {
-        await(building);
+    Deque<CompletableFuture<Void>> commits = new ArrayDeque<>();
+    CompletableFuture<Void> last = CompletableFuture.completedFuture(null);
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      for (List<SampleInput> samples : batches) {
+        var watch = Stopwatch.createStarted();
+        Loader.Batch batch = loader.batch(samples);
+        var begun = new CompletableFuture<Void>();
+        Supplier<Duration> upload =
+            () -> {
+              patiently(() -> batch.upload(() -> begun.complete(null)), progress);
+              return watch.elapsed();
+            };
+        CompletableFuture<Duration> uploaded = CompletableFuture.supplyAsync(upload, threads);
+        last =
+            last.thenCompose(_ -> uploaded)
+                .thenAcceptAsync(
+                    took ->
+                        patiently(() -> commit(batch, samples, watch, took, progress), progress),
+                    threads);
+        commits.add(last);
+        await(CompletableFuture.anyOf(begun, uploaded.exceptionally(_ -> Duration.ZERO)));
+        if (uploaded.isCompletedExceptionally() || last.isCompletedExceptionally()) {
+          break;
+        }
+        if (commits.size() > BATCHES_AHEAD) {
+          await(commits.remove());
+        }
       }
-      Runnable commit =
-          () -> {
-            Outcome outcome = batch.commit(false);
-            progress.remark(
-                "%s to %s %s %.1f s, %.1f s of it to upload."
-                    .formatted(
-                        samples.getFirst().name(),
-                        samples.getLast().name(),
-                        outcome.changed() ? "took" : "were loaded before, and took",
-                        watch.elapsed().toMillis() / 1e3,
-                        uploadSeconds));
-            System.out.println("version " + outcome.version());
-          };
-      building =
-          CompletableFuture.runAsync(() -> patiently(commit, progress), Thread::startVirtualThread);
+      await(last);
+    } finally {
+      threads.shutdownNow();
+      threads.close();
     }
-    await(building);
   }
 
-  private static void await(CompletableFuture<Void> work) {
+  private static void commit(
+      Loader.Batch batch,
+      List<SampleInput> samples,
+      Stopwatch watch,
+      Duration upload,
+      Progress progress) {
+    Outcome outcome = batch.commit(false);
+    progress.remark(
+        "%s to %s %s %.1f s, %.1f s of it to upload."
+            .formatted(
+                samples.getFirst().name(),
+                samples.getLast().name(),
+                outcome.changed() ? "took" : "were loaded before, and took",
+                watch.elapsed().toMillis() / 1e3,
+                upload.toMillis() / 1e3));
+    System.out.println("version " + outcome.version());
+  }
+
+  private static void await(CompletableFuture<?> work) {
     try {
       work.join();
     } catch (CompletionException e) {

@@ -36,6 +36,7 @@ public final class Client implements AutoCloseable {
           ErrorCode.OVERLOADED);
 
   private final List<URI> nodes;
+  private final List<URI> everyNode;
   private final Credentials credentials;
   private final Transport transport;
   private final AtomicInteger turn;
@@ -65,14 +66,16 @@ public final class Client implements AutoCloseable {
     this.patience = patience;
     this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
     this.nodes = List.copyOf(nodes);
+    this.everyNode = this.nodes;
     boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
     this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody(), tunnels);
     this.transport = new Transport(credentials);
     this.turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
 
-  private Client(List<URI> nodes, Client parent) {
-    this.nodes = List.copyOf(nodes);
+  private Client(List<URI> everyNode, Client parent) {
+    this.everyNode = everyNode;
+    this.nodes = everyNode.stream().limit(WIDEST).toList();
     this.credentials = parent.credentials;
     this.transport = parent.transport;
     this.turn = new AtomicInteger();
@@ -91,7 +94,7 @@ public final class Client implements AutoCloseable {
     Comparator<URI> order =
         Comparator.comparingInt(node -> preference.hashUnencodedChars(node.toString()).asInt());
     return nodes.stream().map(Client::canonical).anyMatch(up::contains)
-        ? new Client(up.stream().sorted(order).limit(WIDEST).toList(), this)
+        ? new Client(up.stream().sorted(order).toList(), this)
         : this;
   }
 
@@ -111,6 +114,11 @@ public final class Client implements AutoCloseable {
 
   public List<URI> nodes() {
     return nodes;
+  }
+
+  /** Its nodes, and those that {@link #widened} left out. */
+  List<URI> everyNode() {
+    return everyNode;
   }
 
   /** The call for a query; add format, version, timeout or search as parameters. */

@@ -9,8 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 
 /**
  * Chooses the node for each sample: the one least busy with this sender's, avoiding those that
@@ -23,10 +24,13 @@ final class Destinations {
   /**
    * Over the sender's link. More would make the first later, and one alone may be slow to take it.
    */
-  private static final int FIRST_SENT_AT_ONCE = 4;
+  private static final int FIRST_SENT_AT_ONCE = 2;
 
   /** The same once deltas need that link too. */
   private static final int LATER_SENT_AT_ONCE = 1;
+
+  /** While many more nodes are getting the template, further genomes wait for those. */
+  private static final int EARLY_GENOMES_A_NODE = 2;
 
   private final List<Destination> all = new ArrayList<>();
   private final int mostHolders;
@@ -36,7 +40,12 @@ final class Destinations {
     final URI node;
     final Set<SenderTemplate> held = new HashSet<>();
     final Set<SenderTemplate> arriving = new HashSet<>();
+    @Nullable Destination partner;
     boolean feeding;
+
+    /** It has at least so many templates of other senders in use, which share its memory. */
+    int crowding;
+
     int running;
     int taken;
     long avoidedUntilNanos = System.nanoTime();
@@ -55,11 +64,13 @@ final class Destinations {
     private final Destination destination;
     private final @Nullable SenderTemplate template;
     private final @Nullable Destination feeder;
+    private final int beside;
     private boolean bringsTemplate;
 
     private Turn(Destination destination, @Nullable SenderTemplate template) {
       this.destination = destination;
       this.template = template;
+      this.beside = destination.crowding;
       this.bringsTemplate =
           template != null
               && !destination.held.contains(template)
@@ -78,15 +89,27 @@ final class Destinations {
       return destination.node;
     }
 
-    /** Sends the template if this node lacks it. */
-    void bringTemplate(Client client, Progress progress) {
-      if (template != null && bringsTemplate) {
-        template.sendTo(node(), feeder == null ? null : feeder.node, client, progress);
-        synchronized (Destinations.this) {
-          destination.held.add(template);
-          endBringing();
-        }
+    /** Sends the template if this node lacks it. False if a less crowded node should be tried. */
+    boolean bringTemplate(Client client, Progress progress) {
+      if (template == null || !bringsTemplate) {
+        return true;
       }
+      try {
+        template.sendTo(node(), feeder == null ? null : feeder.node, beside, client, progress);
+      } catch (SeqshardException e) {
+        if (feeder == null || e.code() != ErrorCode.OVERLOADED) {
+          throw e;
+        }
+        synchronized (Destinations.this) {
+          destination.crowding = beside + 1;
+        }
+        return false;
+      }
+      synchronized (Destinations.this) {
+        destination.held.add(template);
+        endBringing();
+      }
+      return true;
     }
 
     private void endBringing() {
@@ -98,24 +121,28 @@ final class Destinations {
         } else {
           sending--;
         }
-        Destinations.this.notifyAll();
       }
+      Destinations.this.notifyAll();
     }
 
-    /** The next node that has the template too, or soon will. */
+    /**
+     * Another node that has the template, or else soon will. It stays the same, since a builder
+     * makes a call for each pair of holders.
+     */
     @Nullable URI second() {
       synchronized (Destinations.this) {
-        int own = all.indexOf(destination);
         long now = System.nanoTime();
-        return IntStream.range(1, all.size())
-            .mapToObj(i -> all.get((own + i) % all.size()))
-            .filter(
-                d ->
-                    d.avoidedForNanos(now) == 0
-                        && (d.held.contains(template) || d.arriving.contains(template)))
-            .map(d -> d.node)
-            .findFirst()
-            .orElse(null);
+        Comparator<Destination> order =
+            Comparator.<Destination, Boolean>comparing(d -> !d.held.contains(template))
+                .thenComparing(d -> !d.equals(destination.partner))
+                .thenComparingLong(d -> all.stream().filter(o -> d.equals(o.partner)).count());
+        destination.partner =
+            all.stream()
+                .filter(d -> !d.equals(destination) && d.avoidedForNanos(now) == 0)
+                .filter(d -> d.held.contains(template) || d.arriving.contains(template))
+                .min(order)
+                .orElse(null);
+        return destination.partner == null ? null : destination.partner.node;
       }
     }
 
@@ -145,7 +172,16 @@ final class Destinations {
     nodes.forEach(node -> all.add(new Destination(node)));
     Collections.shuffle(all);
     // Each costs a transfer and shares the staging, so their sum is least near the square root.
-    this.mostHolders = (int) Math.ceil(1.5 * Math.sqrt(genomes));
+    this.mostHolders = (int) Math.ceil(1.25 * Math.sqrt(genomes));
+  }
+
+  /** For a template that these nodes have kept. */
+  synchronized void addHolders(SenderTemplate template, List<URI> holders) {
+    List<URI> known = all.stream().map(d -> d.node).toList();
+    holders.stream()
+        .filter(node -> !known.contains(node))
+        .forEach(node -> all.add(new Destination(node)));
+    all.stream().filter(d -> holders.contains(d.node)).forEach(d -> d.held.add(template));
   }
 
   /** May wait for a template to reach a node. */
@@ -179,8 +215,10 @@ final class Destinations {
             .sorted(
                 Comparator.<Destination>comparingInt(d -> d.running).thenComparingInt(d -> d.taken))
             .toList();
-    List<Destination> holders =
-        sound.stream().filter(d -> template == null || d.held.contains(template)).toList();
+    if (template == null) {
+      return sound.stream().findFirst();
+    }
+    List<Destination> holders = sound.stream().filter(d -> d.held.contains(template)).toList();
     long arriving = sound.stream().filter(d -> d.arriving.contains(template)).count();
     boolean widen =
         (holders.isEmpty() || holders.getFirst().running > 0)
@@ -189,7 +227,15 @@ final class Destinations {
             && holders.size() + arriving < Math.max(1, mostHolders);
     return sound.stream()
         .filter(d -> widen && !holders.contains(d) && !d.arriving.contains(template))
-        .findFirst()
-        .or(() -> holders.stream().findFirst());
+        .min(Comparator.comparingInt(d -> d.crowding))
+        .or(
+            () ->
+                holders.stream()
+                    .findFirst()
+                    .filter(
+                        d ->
+                            arriving < holders.size() / 2
+                                || arriving == 0
+                                || d.running < EARLY_GENOMES_A_NODE));
   }
 }

@@ -15,8 +15,9 @@ import org.seqshard.index.bins.DeltaFasta;
 import org.seqshard.index.spill.Spill;
 
 /**
- * Codes a sender's genomes against the first of them. The template lies in a temporary file that
- * has no name, and so ends with the process. Thread-safe.
+ * Codes a sender's genomes against a template that the cluster has kept, or else the first of them.
+ * The template lies in a temporary file that has no name, and so ends with the process.
+ * Thread-safe.
  */
 final class GenomeCoder implements AutoCloseable {
   /** With fewer or smaller genomes, a template's own transfer outweighs what it saves. */
@@ -28,11 +29,15 @@ final class GenomeCoder implements AutoCloseable {
 
   private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
   private final int genomes;
+  private final KeptTemplates kept;
+  private final Destinations destinations;
+  private final Progress progress;
   private final Semaphore cores = new Semaphore(Runtime.getRuntime().availableProcessors(), true);
   private final ReentrantLock founding = new ReentrantLock();
   private final Queue<Spill> templateFiles = new ConcurrentLinkedQueue<>();
 
   private volatile @Nullable SenderTemplate template;
+  private boolean askedForKept;
   private int unrelatedInARow;
 
   /** Doubles each time, so that a batch of unrelated genomes makes few templates. */
@@ -46,7 +51,10 @@ final class GenomeCoder implements AutoCloseable {
     }
   }
 
-  GenomeCoder(int genomes) {
+  GenomeCoder(int genomes, KeptTemplates kept, Destinations destinations, Progress progress) {
+    this.kept = kept;
+    this.destinations = destinations;
+    this.progress = progress;
     this.genomes = genomes;
   }
 
@@ -80,6 +88,10 @@ final class GenomeCoder implements AutoCloseable {
     SenderTemplate current;
     founding.lockInterruptibly();
     try {
+      if (!askedForKept) {
+        askedForKept = true;
+        template = fetchKept(fasta).orElse(null);
+      }
       current = template;
       if (current == null || current.isPurged()) {
         return Optional.of(found(fasta, read, pieces));
@@ -90,6 +102,33 @@ final class GenomeCoder implements AutoCloseable {
     boolean related = codeAgainst(current, fasta, read, pieces);
     noteOutcome(current, related);
     return Optional.of(current).filter(_ -> related);
+  }
+
+  /** Empty unless the start of this genome is found in it. */
+  private Optional<SenderTemplate> fetchKept(InputFile fasta) throws InterruptedException {
+    KeptTemplates.Offer offer = kept.offerFor(fasta.bytes()).orElse(null);
+    if (offer == null) {
+      return Optional.empty();
+    }
+    var words = new Spill(folder);
+    templateFiles.add(words);
+    progress.sendingTemplates(1);
+    try {
+      if (kept.fetch(offer, words)) {
+        var fetched = new SenderTemplate(words.read(), offer.kept());
+        if (WatchedFile.read(
+            fasta,
+            new BytesRead(_ -> {}),
+            in -> DeltaFasta.startsAlike(in, fasta.name(), fetched.index()))) {
+          destinations.addHolders(fetched, offer.holders());
+          return Optional.of(fetched);
+        }
+      }
+      words.close();
+      return Optional.empty();
+    } finally {
+      progress.sendingTemplates(-1);
+    }
   }
 
   private SenderTemplate found(InputFile fasta, BytesRead read, Spill pieces) {

@@ -12,6 +12,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
@@ -32,12 +35,19 @@ public final class Loader implements AutoCloseable {
   /** Enough to fill a link when each node takes its uploads slowly, beside queries. */
   private static final int FEWEST_STREAMS = 16;
 
+  /** A genome is a node's for several times as long as a core takes to code it. */
+  private static final int STREAMS_A_CORE = 8;
+
   private static final Duration ASK_ABOUT_BUILD_EVERY = Duration.ofSeconds(10);
 
   private final Client client;
   private final Progress progress;
   private final SentSamples notes;
   private final Uploader uploader;
+  private final int streams;
+
+  /** Batches that overlap share the streams. */
+  private final Semaphore freeStreams;
 
   /** For about so many genomes in all its batches. */
   public Loader(Client client, int genomes, Progress progress, SentSamples notes) {
@@ -45,6 +55,11 @@ public final class Loader implements AutoCloseable {
     this.progress = progress;
     this.notes = notes;
     this.uploader = new Uploader(this.client, genomes, progress);
+    this.streams =
+        Math.min(
+            Math.max(FEWEST_STREAMS, STREAMS_A_CORE * Runtime.getRuntime().availableProcessors()),
+            4 * this.client.nodes().size());
+    this.freeStreams = new Semaphore(streams, true);
   }
 
   public static Outcome load(Client client, List<SampleInput> samples) {
@@ -146,11 +161,28 @@ public final class Loader implements AutoCloseable {
 
     /** Sends the samples that no node has yet. */
     public void upload() {
+      upload(() -> {});
+    }
+
+    /** The same, and tells when the last sample is under way, so that another batch may follow. */
+    public void upload(Runnable allBegun) {
       List<SampleFiles> missing =
           samples.stream().filter(s -> !sent.containsKey(s.name())).toList();
-      int threads = Math.max(FEWEST_STREAMS, 4 * Runtime.getRuntime().availableProcessors());
+      var unbegun = new AtomicInteger(missing.size());
+      Function<SampleFiles, SampleFiles.Sent> inStream =
+          sample -> {
+            freeStreams.acquireUninterruptibly();
+            try {
+              if (unbegun.decrementAndGet() == 0) {
+                allBegun.run();
+              }
+              return upload(sample);
+            } finally {
+              freeStreams.release();
+            }
+          };
       try {
-        var _ = InParallel.map(missing, Math.min(threads, 4 * client.nodes().size()), this::upload);
+        var _ = InParallel.map(missing, streams, inStream);
       } catch (SeqshardException e) {
         throw abandonIfRefused(e);
       }

@@ -9,11 +9,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.index.delta.Template;
 import org.seqshard.index.delta.TemplateIndex;
 
-/** A template that this sender has made, and what the nodes have said of it. Thread-safe. */
+/**
+ * A template that this sender has made or fetched, and what the nodes have said of it. Thread-safe.
+ */
 final class SenderTemplate {
   final MemorySegment words;
 
@@ -24,6 +27,11 @@ final class SenderTemplate {
   SenderTemplate(MemorySegment words) {
     this.words = words;
     this.index = Suppliers.memoize(() -> new TemplateIndex(Template.of(words)));
+  }
+
+  SenderTemplate(MemorySegment words, KeptTemplate kept) {
+    this(words);
+    this.receipt = new TemplateReceipt(kept.template(), kept.purged());
   }
 
   TemplateIndex index() {
@@ -40,11 +48,14 @@ final class SenderTemplate {
     return purged;
   }
 
-  /** Through a node that has it, if one is named and that works; else over this sender's link. */
-  void sendTo(URI node, @Nullable URI feeder, Client client, Progress progress) {
+  /**
+   * Through a node that has it, if one is named and that works; else over this sender's link.
+   * Throws OVERLOADED if the node has more than {@code beside} other templates in use.
+   */
+  void sendTo(URI node, @Nullable URI feeder, int beside, Client client, Progress progress) {
     progress.sendingTemplates(1);
     try {
-      if (feeder == null || !copy(node, feeder, client)) {
+      if (feeder == null || !copy(node, feeder, beside, client)) {
         receipt =
             client
                 .send(node, call("/v1/uploads/template").sending(words))
@@ -61,14 +72,21 @@ final class SenderTemplate {
     }
   }
 
-  private boolean copy(URI node, URI feeder, Client client) {
+  private boolean copy(URI node, URI feeder, int beside, Client client) {
     try {
       client
           .send(
-              node, call("/v1/uploads/template-copy").with("template", name()).with("from", feeder))
+              node,
+              call("/v1/uploads/template-copy")
+                  .with("template", name())
+                  .with("from", feeder)
+                  .with("beside", beside))
           .close();
       return true;
-    } catch (SeqshardException _) {
+    } catch (SeqshardException e) {
+      if (e.code() == ErrorCode.OVERLOADED) {
+        throw e;
+      }
       // Either node may be at fault, which sending it from here will show.
       return false;
     }

@@ -30,8 +30,8 @@ final class Uploader implements AutoCloseable {
   Uploader(Client client, int genomes, Progress progress) {
     this.client = client;
     this.progress = progress;
-    this.coder = new GenomeCoder(genomes);
     this.destinations = new Destinations(client.nodes(), genomes);
+    this.coder = new GenomeCoder(genomes, new KeptTemplates(client), destinations, progress);
   }
 
   /** Tells of each receipt as it comes, since a later file may be refused. */
@@ -93,7 +93,9 @@ final class Uploader implements AutoCloseable {
         var own = new BytesRead(read);
         try (Turn turn = destinations.take(template)) {
           try {
-            turn.bringTemplate(client, progress);
+            if (!turn.bringTemplate(client, progress)) {
+              continue;
+            }
             return job.apply(turn, own);
           } catch (SeqshardException e) {
             own.takeBack();

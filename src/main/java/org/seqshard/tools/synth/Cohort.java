@@ -40,7 +40,7 @@ public final class Cohort {
           new Tag("pediatric", 0.02),
           new Tag("trial", 0.01));
 
-  private static final int CACHED_ASSEMBLIES = 64;
+  private static final int CACHED_ASSEMBLIES = 128;
   private static final int BASES_A_BED_BYTE = 1000;
 
   private final CohortSpec spec;

@@ -99,6 +99,7 @@ class LoaderTest {
         templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
         replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
+      case "/v1/uploads/templates" -> reply(exchange, 200, List.of());
       case "/v1/uploads/track" ->
           replyUnless(trackFaults.poll(), exchange, new TrackReceipt("track", 1, 0));
       case "/v1/versions" ->
