@@ -141,8 +141,8 @@ A harder case puts a whole array into one family, and gives each sample a varian
 first sample took 79 ns a base and the fifth 10, against 80 to 100 for every sample before. With 60 Mb they took 124 and 20.
 
 Trying each candidate by following its edits was slower than the old way. Comparing whole words first rules most out.
-The dictionary of these families is still 3.6 times the satellite and growing, since one place falls to different
-families in different samples. That is for the cutting to mend.
+The dictionary of these families was still 3.6 times the satellite and growing, since one place fell to different
+families in different samples. That was for [the cutting](landmarks.md#satellites) to mend.
 
 ## Wrong guesses
 

@@ -102,4 +102,20 @@ But each node that takes its first upload fetches all of them, 16 MB in and out.
 
 So the nodes ask up a tree, with eight children each, and one call at a time goes up from a node. The top three form a line, since a keeper's heir used to know only what it had happened to ask. A node now sends only the landmarks of new text, where one new stretch used to send 65,536. A parent is given up on when it is silent, not when it is slow. The tree has run on 100 machines; we did not count the families that resulted.
 
-**Satellites are still cut badly.** They have few landmarks, so their pieces join families by their lowest 32-mer and spill by count, and one place falls to different families in different samples. A satellite's text was stored 3.6 times over at 160 samples, and still growing. Numbering the pieces from the nearest run of landmarks might cure that; it has not been tried.
+## Satellites
+
+A satellite has few landmarks, so most of it is loose. Its pieces used to join families by their lowest 32-mer, and to spill to another family by count. All arrays share the same few lowest 32-mers, so a deletion in one moved the pieces of every later one to other families, where their text was stored again. One chromosome hardly shows this, since a lone array's own differences are rare enough to be landmarks.
+
+We looked because a family's dictionary is the one hard limit that grows with the samples, at 268 Mb. It was far off, but the sum was not small. Now a long loose stretch between two runs takes its family and orientation from the run before it.
+
+| Mb of dictionary | by lowest 32-mer | by the run before |
+| --- | --- | --- |
+| the 23 satellites of 2.6 Mb with little else (72 Mb), 101 samples | 279 | 124 |
+| the same, 401 samples | 422 | 141 |
+| the same, 1,201 samples | 639, gaining 23 in 100 samples | not run |
+| the 5% of 3 Gb genomes around their satellites, 17 samples | 275 | 208 |
+| drafts of one 130 Mb chromosome, 61 samples | 160 | 162 |
+
+Staging those 72 Mb also took half the time, since no piece is searched for its lowest 32-mer. The machine was crowded. The real sets are cut as before.
+
+The first try treated a stretch at a contig's end the same way. A draft's contigs end anywhere, and its dictionaries grew to 167 Mb, so those still go by content. Landmarks of longer words, which would be unique in an array, were ruled out on paper: rare variants would break one in fifty, and each would store a piece again.

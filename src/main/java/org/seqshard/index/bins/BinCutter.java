@@ -2,6 +2,7 @@ package org.seqshard.index.bins;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongLongHashMap;
+import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.List;
 import org.seqshard.index.bins.Homes.Run;
 import org.seqshard.index.bins.Landmarks.Landmark;
@@ -14,7 +15,8 @@ import org.seqshard.index.spill.Spill;
 /**
  * Cuts contigs midway between runs of landmarks that have different {@link Homes}. Text out of any
  * run's reach is <i>loose</i>: it is cut evenly, and each piece joins the family of its lowest
- * 32-mer.
+ * 32-mer. The pieces of all satellites have the same few, so a long stretch between two runs goes
+ * by the first of those instead.
  */
 final class BinCutter {
   private static final int REACH_IN_RADII = 4;
@@ -60,10 +62,13 @@ final class BinCutter {
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
       long start = run.middle() - reach;
-      if (done < start) {
-        addLoose(done, start);
-        done = start;
+      if (i > 0 && start - done > reach) {
+        Run before = runs.get(i - 1);
+        cutEvenly(done, start, (_, length) -> add(~before.family(), before.flipped(), length));
+      } else if (done < start) {
+        cutEvenly(done, start, this::addByContent);
       }
+      done = Math.max(done, start);
       long border = i + 1 < runs.size() ? (run.last() + runs.get(i + 1).first()) / 2 : contig.end();
       long end = Math.min(border, run.middle() + reach);
       if (end > done) {
@@ -72,20 +77,25 @@ final class BinCutter {
       }
     }
     if (done < contig.end() || runs.isEmpty()) {
-      addLoose(done, contig.end());
+      cutEvenly(done, contig.end(), this::addByContent);
     }
   }
 
-  private void addLoose(long from, long to) {
+  /** Gives each piece's start and length. */
+  private void cutEvenly(long from, long to, LongLongProcedure pieces) {
     long start = from;
     for (long left = Math.max(1, Math.ceilDiv(to - from, reach)); left > 0; left--) {
       long length = (to - start) / left;
-      Landmark lowest = landmarks.lowestWithin(start, start + length);
-      boolean tiny = length < radius / 4;
-      long family = tiny ? Math.floorMod(BitMixer.mix64(lowest.hash()), POOLS) : lowest.hash();
-      add(family, lowest.flipped(), length);
+      pieces.apply(start, length);
       start += length;
     }
+  }
+
+  private void addByContent(long start, long length) {
+    Landmark lowest = landmarks.lowestWithin(start, start + length);
+    boolean tiny = length < radius / 4;
+    long family = tiny ? Math.floorMod(BitMixer.mix64(lowest.hash()), POOLS) : lowest.hash();
+    add(family, lowest.flipped(), length);
   }
 
   private void add(long family, boolean flipped, long length) {

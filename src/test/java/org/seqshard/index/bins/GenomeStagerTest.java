@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -25,6 +26,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -209,6 +211,23 @@ class GenomeStagerTest {
 
     var sizes = bins.stream().collect(groupingBy(Bin::key, summingLong(b -> b.end() - b.start())));
     assertTrue(Collections.max(sizes.values()) <= 40 * RADIUS, sizes::toString);
+  }
+
+  @Test
+  void satelliteKeepsItsFamiliesWhenAnotherGrows() throws IOException {
+    String unit = text("ACGT", 171);
+    String first = text("ACGT", 5000) + "%s" + text("ACGT", 5000);
+    String second = text("ACGT", 5000) + unit.repeat(300) + text("ACGT", 5000);
+    guide = new LandmarkTable();
+    Map<Long, Integer> before = keysOfSecondContig(first.formatted(unit.repeat(300)), second);
+
+    assertEquals(before, keysOfSecondContig(first.formatted(unit.repeat(450)), second));
+  }
+
+  private Map<Long, Integer> keysOfSecondContig(String first, String second) throws IOException {
+    return bins(List.of(first, second)).stream()
+        .filter(bin -> bin.chrom().equals("1"))
+        .collect(toMap(Bin::start, Bin::key));
   }
 
   @Test
