@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.seqshard.tools.synth.Cohort;
 
 /**
@@ -25,19 +26,26 @@ final class AnswerCheck {
   /** A bit for each tag. Threads that race to fill in a sample write the same. */
   private final int[] tagsBySample = new int[MOST_SAMPLES];
 
+  /** For each drawn sample, the oldest version that is known to have it. */
+  private final AtomicLongArray loadedBy;
+
   private final List<Kept> kept = new ArrayList<>();
 
-  private record Kept(Census census, int[] countsOfDrawn) {}
+  private record Kept(Census census, long version, int[] countsOfDrawn) {}
 
-  /** The drawn samples must have been loaded before the run. */
-  AnswerCheck(Cohort cohort, List<Integer> drawn) {
+  /** A sample that is yet to be loaded is checked from the first version that names it. */
+  AnswerCheck(Cohort cohort, List<Integer> loaded, List<Integer> coming) {
     this.cohort = cohort;
-    this.drawn = Ints.toArray(drawn);
-    drawn.forEach(sample -> tagsBySample[sample] = bits(cohort.tags(sample)) | DRAWN);
+    drawn = Ints.concat(Ints.toArray(loaded), Ints.toArray(coming));
+    loadedBy = new AtomicLongArray(drawn.length);
+    for (int place = 0; place < drawn.length; place++) {
+      tagsBySample[drawn[place]] = bits(cohort.tags(drawn[place])) | DRAWN;
+      loadedBy.set(place, place < loaded.size() ? 0 : Long.MAX_VALUE);
+    }
   }
 
   /** Returns the number of rows, or -1 if the answer cannot be right. Thread-safe. */
-  int take(Census census, byte[] tsv, boolean keep) {
+  int take(Census census, long version, byte[] tsv, boolean keep) {
     if (tsv.length < HEADER.length
         || !Arrays.equals(tsv, 0, HEADER.length, HEADER, 0, HEADER.length)
         || tsv[tsv.length - 1] != '\n') {
@@ -67,13 +75,15 @@ final class AnswerCheck {
       }
       seen.set(sample);
       if ((tagsBySample[sample] & DRAWN) != 0) {
-        counts[Ints.indexOf(drawn, sample)] = (int) count;
+        int place = Ints.indexOf(drawn, sample);
+        counts[place] = (int) count;
+        loadedBy.accumulateAndGet(place, version, Math::min);
       }
       line = end + 1;
     }
     if (keep) {
       synchronized (kept) {
-        kept.add(new Kept(census, counts));
+        kept.add(new Kept(census, version, counts));
       }
     }
     return seen.cardinality();
@@ -113,11 +123,10 @@ final class AnswerCheck {
     for (Kept answer : kept) {
       Census census = answer.census;
       int tags = bits(census.tags());
+      var question = new Question.Hits(census.track(), Census.MISMATCHES, List.of(census.motif()));
       for (int place = 0; place < drawn.length; place++) {
-        if (hasTags(drawn[place], tags)) {
-          counts.add(
-              new Counts.Count(
-                  drawn[place], census.track(), census.motif(), answer.countsOfDrawn[place]));
+        if (hasTags(drawn[place], tags) && answer.version >= loadedBy.get(place)) {
+          counts.add(new Counts.Count(drawn[place], question, answer.countsOfDrawn[place]));
         }
       }
     }

@@ -1,72 +1,94 @@
 package org.seqshard.tools.bench;
 
+import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
 import org.seqshard.formats.fasta.FastaSink;
-import org.seqshard.formats.regions.ContigLengths;
 import org.seqshard.formats.sheet.SampleInput;
-import org.seqshard.tools.synth.Motifs;
+import org.seqshard.tools.bench.Question.Hits;
 
 /**
  * Counts the hits of very many motifs inside one track of one sample, in a single pass over its
- * text. The reference tries every motif everywhere, which is too slow to check a whole run; here a
- * position is compared only with the motifs that share a third of it exactly, as any within two
- * mismatches must.
+ * text. The reference tries every motif everywhere, which is too slow to check a whole run. Here a
+ * motif is cut into one piece more than it may have mismatches, and a position is compared only
+ * with the motifs that share a piece with it exactly, as any hit must.
  */
 final class CensusCounter implements FastaSink {
-  private static final int THIRDS = Census.MISMATCHES + 1;
-  private static final int THIRD_BITS = 2 * Motifs.LENGTH / THIRDS;
-  private static final long WORD_MASK = (1L << (2 * Motifs.LENGTH)) - 1;
+  private static final int LONGEST_PIECE = 8;
   private static final long LOW_BITS = 0x5555555555555555L;
   private static final String BASES = "ACGT";
 
-  /** For each third and its letters, pairs of a motif's word on one strand and its number. */
-  private final long[][] candidates = new long[THIRDS << THIRD_BITS][];
+  private final int length;
+  private final int mismatches;
+  private final int pieceBits;
+  private final int pieceMask;
 
+  /** For each piece and its letters, where its motifs start in the next two arrays. */
+  private final int[] starts;
+
+  /** A motif on one strand, at two bits a base. */
+  private final long[] words;
+
+  private final int[] questionOfWord;
+  private final long[] counts;
   private final ImmutableListMultimap<String, Region> regionsByChrom;
   private final boolean anywhere;
-  private final int[] counts;
   private List<Region> regions = List.of();
   private int nextRegion;
   private long farthestEnd;
   private long position;
   private long word;
-  private int cleanBases;
+  private long cleanFrom;
 
-  private CensusCounter(List<String> motifs, List<Region> track, boolean anywhere) {
-    this.anywhere = anywhere;
+  private CensusCounter(List<Hits> questions, List<Region> track) {
+    Hits first = questions.getFirst();
+    anywhere = first.track().equals(Hits.ANYWHERE);
+    length = first.motifs().getFirst().length();
+    mismatches = first.mismatches();
+    pieceBits = 2 * Math.min(LONGEST_PIECE, length / (mismatches + 1));
+    pieceMask = (1 << pieceBits) - 1;
     track.sort(Comparator.comparingLong(Region::start));
     regionsByChrom = Multimaps.index(track, Region::chrom);
-    counts = new int[motifs.size()];
-    LongArrayList[] lists = new LongArrayList[candidates.length];
-    Arrays.setAll(lists, _ -> new LongArrayList(0));
-    for (int motif = 0; motif < motifs.size(); motif++) {
-      for (long strand : strands(motifs.get(motif))) {
-        for (int third = 0; third < THIRDS; third++) {
-          lists[slot(strand, third)].add(strand, motif);
-        }
+    counts = new long[questions.size()];
+
+    var strands = new LongArrayList();
+    var owners = new IntArrayList();
+    for (int question = 0; question < counts.length; question++) {
+      for (String motif : questions.get(question).motifs()) {
+        strands.add(strands(motif));
+        owners.add(question, question);
       }
     }
-    Arrays.setAll(candidates, i -> lists[i].toArray());
+    starts = new int[((mismatches + 1) << pieceBits) + 1];
+    words = new long[strands.size() * (mismatches + 1)];
+    questionOfWord = new int[words.length];
+    for (int i = 0; i < words.length; i++) {
+      starts[slot(strands.get(i % strands.size()), i / strands.size())]++;
+    }
+    for (int slot = 1; slot < starts.length; slot++) {
+      starts[slot] += starts[slot - 1];
+    }
+    for (int i = 0; i < words.length; i++) {
+      long strand = strands.get(i % strands.size());
+      int place = --starts[slot(strand, i / strands.size())];
+      words[place] = strand;
+      questionOfWord[place] = owners.get(i % strands.size());
+    }
   }
 
-  /** The hits of each motif, in their order. With no track, those anywhere. */
-  static int[] count(SampleInput sample, @Nullable String track, List<String> motifs)
-      throws IOException {
-    List<Region> regions = new ArrayList<>();
-    if (track != null) {
-      Objects.requireNonNull(sample.tracks().get(track)).read(ContigLengths.ANY, regions::add);
-    }
-    var counter = new CensusCounter(motifs, regions, track == null);
+  /** The hits of each question, in their order. All must be of one pass. */
+  static long[] count(SampleInput sample, List<Hits> questions) throws IOException {
+    String track = questions.getFirst().track();
+    var counter =
+        new CensusCounter(
+            questions,
+            track.equals(Hits.ANYWHERE) ? new ArrayList<>() : GeneRows.regions(sample, track));
     sample.readFasta(counter);
     return counter.counts;
   }
@@ -74,16 +96,15 @@ final class CensusCounter implements FastaSink {
   private static long[] strands(String motif) {
     long forward = 0;
     long reverse = 0;
-    for (int i = 0; i < Motifs.LENGTH; i++) {
+    for (int i = 0; i < motif.length(); i++) {
       forward = (forward << 2) | BASES.indexOf(motif.charAt(i));
       reverse |= (3L - BASES.indexOf(motif.charAt(i))) << (2 * i);
     }
     return new long[] {forward, reverse};
   }
 
-  private static int slot(long word, int third) {
-    return (third << THIRD_BITS)
-        | (int) ((word >>> (third * THIRD_BITS)) & ((1 << THIRD_BITS) - 1));
+  private int slot(long bases, int piece) {
+    return (piece << pieceBits) | ((int) (bases >>> (piece * pieceBits)) & pieceMask);
   }
 
   @Override
@@ -92,53 +113,62 @@ final class CensusCounter implements FastaSink {
     nextRegion = 0;
     farthestEnd = anywhere ? Long.MAX_VALUE : 0;
     position = 0;
-    cleanBases = 0;
+    cleanFrom = 0;
+  }
+
+  private long nextStart() {
+    return nextRegion < regions.size() ? regions.get(nextRegion).start() : Long.MAX_VALUE;
   }
 
   @Override
   public void letters(byte[] letters, int from, int to) {
-    boolean nearsNext =
-        nextRegion < regions.size() && regions.get(nextRegion).start() < position + to - from;
-    if (position >= farthestEnd && !nearsNext) {
+    long nextStart = nextStart();
+    if (position >= farthestEnd && nextStart >= position + to - from) {
       position += to - from;
-      cleanBases = 0;
+      cleanFrom = position;
       return;
     }
+    long mask = (1L << (2 * length)) - 1;
+    long bases = word;
+    long start = position - length;
     for (int i = from; i < to; i++) {
       // Bits 1 and 2 of A, C, G and T in either case count 0, 1, 3, 2.
       int bits = (letters[i] >> 1) & 3;
-      word = ((word << 2) | (bits ^ (bits >> 1))) & WORD_MASK;
-      cleanBases = letters[i] == 'N' ? 0 : Math.min(cleanBases + 1, Motifs.LENGTH);
-      position++;
-      while (nextRegion < regions.size()
-          && regions.get(nextRegion).start() <= position - Motifs.LENGTH) {
+      bases = ((bases << 2) | (bits ^ (bits >> 1))) & mask;
+      start++;
+      if (letters[i] == 'N') {
+        cleanFrom = start + length;
+      }
+      for (; nextStart <= start; nextStart = nextStart()) {
         farthestEnd = Math.max(farthestEnd, regions.get(nextRegion++).end());
       }
-      if (position <= farthestEnd && cleanBases == Motifs.LENGTH) {
-        countWord();
+      if (start + length <= farthestEnd && start >= cleanFrom) {
+        countWord(bases);
       }
     }
+    word = bases;
+    position += to - from;
   }
 
-  private void countWord() {
-    for (int third = 0; third < THIRDS; third++) {
-      long[] pairs = candidates[slot(word, third)];
-      for (int i = 0; i < pairs.length; i += 2) {
-        long differences = word ^ pairs[i];
-        int mismatches = Long.bitCount((differences | (differences >>> 1)) & LOW_BITS);
-        if (mismatches <= Census.MISMATCHES && firstEqualThird(pairs[i]) == third) {
-          counts[(int) pairs[i + 1]]++;
+  private void countWord(long bases) {
+    for (int piece = 0; piece <= mismatches; piece++) {
+      int slot = slot(bases, piece);
+      for (int i = starts[slot]; i < starts[slot + 1]; i++) {
+        long differences = bases ^ words[i];
+        if (Long.bitCount((differences | (differences >>> 1)) & LOW_BITS) <= mismatches
+            && firstEqualPiece(bases, words[i]) == piece) {
+          counts[questionOfWord[i]]++;
         }
       }
     }
   }
 
-  private int firstEqualThird(long other) {
-    int third = 0;
-    while (slot(word, third) != slot(other, third)) {
-      third++;
+  private int firstEqualPiece(long bases, long other) {
+    int piece = 0;
+    while (slot(bases, piece) != slot(other, piece)) {
+      piece++;
     }
-    return third;
+    return piece;
   }
 
   @Override

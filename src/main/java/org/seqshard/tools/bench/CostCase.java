@@ -3,32 +3,34 @@ package org.seqshard.tools.bench;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import org.seqshard.tools.bench.Question.Hits;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.Motifs;
 
 /**
- * One row of the table of costs: a kind of 24-mer, sought with 2 mismatches in all samples.
+ * One row of the table of costs: a kind of question, asked of all samples.
  *
- * @param track null for hits anywhere
- * @param lists whether the hits are listed, in the checked samples only, instead of counted
- * @param motifs how many different ones are asked, over and over
+ * @param lists whether hits are listed, in the checked samples only, instead of counted
+ * @param questions how many different ones are asked, over and over
  */
 public record CostCase(
     String name,
-    BiFunction<Motifs, SplittableRandom, String> draw,
-    @Nullable String track,
+    BiFunction<Motifs, SplittableRandom, Question> draw,
     boolean lists,
-    int motifs) {
+    int questions) {
 
   /** A repeat's cost varies tenfold along its consensus, so all builds are asked the same few. */
   private static final int REPEATS = 8;
 
   private static final int SINGLE_COPIES = 2000;
+  private static final int GUIDE_BASES = 20;
+  private static final int GUIDE_MISMATCHES = 4;
+  private static final int MANY = 1000;
 
   public static final List<CostCase> USUAL =
       List.of(
-          repeat("alu", Motifs::alu, null),
+          repeat("alu", Motifs::alu, Hits.ANYWHERE),
           repeat("alu", Motifs::alu, Cohort.GENE),
           repeat("alu", Motifs::alu, Cohort.PROMOTER),
           repeat("alu", Motifs::alu, Cohort.PEAK));
@@ -37,35 +39,50 @@ public record CostCase(
       List.of(
           repeat("l1", Motifs::l1, Cohort.GENE),
           repeat("l1", Motifs::l1, Cohort.PROMOTER),
-          repeat("satellite", Motifs::satellite, null),
-          repeat("microsatellite", (_, random) -> Motifs.microsatellite(random), null),
+          repeat("satellite", Motifs::satellite, Hits.ANYWHERE),
+          repeat("microsatellite", (_, random) -> Motifs.microsatellite(random), Hits.ANYWHERE),
           repeat("microsatellite", (_, random) -> Motifs.microsatellite(random), Cohort.PROMOTER),
           repeat("poly-a", (_, _) -> "A".repeat(Motifs.LENGTH), Cohort.GENE),
-          new CostCase("alu-listed", Motifs::alu, null, true, REPEATS),
-          singleCopy(Cohort.GENE),
-          singleCopy(Cohort.PROMOTER));
+          new CostCase("alu-listed", USUAL.getFirst().draw, true, REPEATS),
+          singleCopies("single", Cohort.GENE, 1, SINGLE_COPIES),
+          singleCopies("single", Cohort.PROMOTER, 1, SINGLE_COPIES),
+          new CostCase("guide", CostCase::guide, false, 4),
+          new CostCase(
+              "short/promoter",
+              (_, _) -> new Hits(Cohort.PROMOTER, 0, List.of("CACGTG")),
+              false,
+              1),
+          singleCopies("many", Cohort.PROMOTER, MANY, 2),
+          new CostCase(
+              "peaks", (motifs, random) -> new Question.PeaksNear(motifs.gene(random)), false, 8),
+          new CostCase(
+              "letters",
+              (motifs, random) -> new Question.PromoterLetters(motifs.gene(random)),
+              false,
+              4));
 
   private static CostCase repeat(
-      String name, BiFunction<Motifs, SplittableRandom, String> draw, @Nullable String track) {
-    return new CostCase(track == null ? name : name + "/" + track, draw, track, false, REPEATS);
-  }
-
-  private static CostCase singleCopy(String track) {
+      String name, BiFunction<Motifs, SplittableRandom, String> draw, String track) {
     return new CostCase(
-        "single/" + track,
-        (motifs, random) -> motifs.singleCopyIn(track, random),
-        track,
+        track.equals(Hits.ANYWHERE) ? name : name + "/" + track,
+        (motifs, random) -> new Hits(track, Census.MISMATCHES, List.of(draw.apply(motifs, random))),
         false,
-        SINGLE_COPIES);
+        REPEATS);
   }
 
-  String sql(String motif, List<String> checkedSamples) {
-    String rows =
-        " FROM matches WHERE motif = '%s' AND mismatches <= %d".formatted(motif, Census.MISMATCHES)
-            + (track == null ? "" : " AND inside(locus, '" + track + "')");
-    return lists
-        ? "SELECT sample, chrom, chrom_start%s AND sample IN ('%s')"
-            .formatted(rows, String.join("', '", checkedSamples))
-        : "SELECT sample, count(*)" + rows + " GROUP BY sample";
+  private static CostCase singleCopies(String name, String track, int atOnce, int questions) {
+    return new CostCase(
+        name + "/" + track,
+        (motifs, random) -> {
+          Stream<String> drawn = Stream.generate(() -> motifs.singleCopyIn(track, random));
+          return new Hits(track, Census.MISMATCHES, drawn.limit(atOnce).distinct().toList());
+        },
+        false,
+        questions);
+  }
+
+  private static Question guide(Motifs motifs, SplittableRandom random) {
+    String guide = motifs.singleCopyIn(Cohort.GENE, random).substring(0, GUIDE_BASES);
+    return new Hits(Hits.ANYWHERE, GUIDE_MISMATCHES, List.of(guide));
   }
 }

@@ -7,12 +7,13 @@ import org.HdrHistogram.Histogram;
 /** The waits of a group of requests. A failed one counts as infinitely slow. */
 final class Latencies {
   static final List<String> COLUMNS =
-      List.of("queries", "failed", "retried", "with_hits", "p50_ms", "p99_ms", "max_ms");
+      List.of("queries", "failed", "retried", "with_hits", "p50_ms", "p99_ms", "max_ms", "version");
 
   private final Histogram answeredMicros = new Histogram(3);
   private long failed;
   private long retried;
   private long withHits;
+  private long newestVersion;
 
   void add(Request request) {
     if (request.error().isEmpty()) {
@@ -22,6 +23,7 @@ final class Latencies {
     }
     retried += request.tries() > 1 ? 1 : 0;
     withHits += request.rows() > 0 ? 1 : 0;
+    newestVersion = Math.max(newestVersion, request.version());
   }
 
   long requests() {
@@ -38,7 +40,8 @@ final class Latencies {
   }
 
   List<Object> cells() {
-    return List.of(requests(), failed, retried, withHits, shown(50), shown(99), shown(100));
+    return List.of(
+        requests(), failed, retried, withHits, shown(50), shown(99), shown(100), newestVersion);
   }
 
   private String shown(double percentile) {

@@ -1,24 +1,19 @@
 package org.seqshard.tools.bench;
 
-import com.google.common.collect.Streams;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.formats.fasta.FastaSink;
 import org.seqshard.tools.client.Client;
 import org.seqshard.tools.synth.Cohort;
 
@@ -33,9 +28,9 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration LATEST_SENDING = GIVE_UP.dividedBy(2);
 
   private static final Duration THREAD_START = Duration.ofMillis(500);
-  private static final int BATCH_SAMPLES = 200;
+  private static final int COMING_SAMPLES = 2;
   private static final int HANDSHAKES_AT_ONCE = 64;
-  private static final int MOST_KEPT_ANSWERS = 500_000;
+  private static final int MOST_KEPT_ANSWERS = 1_000_000;
   private static final int CENSUSES_THAT_GUIDE_THE_DRAW = 100;
 
   private final Schedule schedule;
@@ -53,14 +48,15 @@ public final class LoadGenerator implements AutoCloseable {
   private final long startMicros;
 
   /** Learns which samples the cluster has, and connects. The clock starts as this returns. */
-  public LoadGenerator(Client client, Cohort cohort, Schedule schedule) throws IOException {
+  public LoadGenerator(Client client, Cohort cohort, Schedule schedule) {
     this.schedule = schedule;
     this.cohort = cohort;
-    List<Integer> loaded = loadedSamples(client, cohort);
-    traffic = new Traffic(cohort, loaded.size(), schedule.seed());
+    cohort.prepare();
+    var loaded = LoadedSamples.of(client, cohort);
+    traffic = new Traffic(cohort, loaded.numbers().size(), schedule.seed());
     allRequests = schedule.requests();
-    keptOneIn = Math.ceilDiv(allRequests / schedule.share().generators() + 1, MOST_KEPT_ANSWERS);
-    check = new AnswerCheck(cohort, draw(loaded));
+    keptOneIn = Math.ceilDiv(allRequests + 1, MOST_KEPT_ANSWERS);
+    check = drawSamples(loaded);
     health = new NodeHealth(client.credentials(), schedule.patience());
     Schedule.Share share = schedule.share();
     for (int own = 0; share.number(own) < schedule.connections(); own++) {
@@ -82,53 +78,21 @@ public final class LoadGenerator implements AutoCloseable {
     startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, start);
   }
 
-  /** Reading one sample also makes the ancestor's text, which the motifs are drawn from. */
-  static List<Integer> loadedSamples(Client client, Cohort cohort) throws IOException {
-    Map<Integer, String> bases = new TreeMap<>();
-    client
-        .query("SELECT sample, bases FROM samples")
-        .text()
-        .lines()
-        .skip(1)
-        .map(line -> line.split("\t", 2))
-        .forEach(row -> bases.put(Cohort.number(row[0]), row[1]));
-    List<Integer> loaded = new ArrayList<>(bases.keySet());
-    if (loaded.isEmpty() || loaded.getFirst() != 0) {
-      throw new SeqshardException(
-          ErrorCode.BAD_INPUT,
-          "The cluster must hold only synthetic samples, from the first on. See \"synth --load\".");
-    }
-    long expected =
-        cohort.sample(0).readFasta(FastaSink.NOWHERE).values().stream().reduce(0L, Long::sum);
-    if (!Long.toString(expected).equals(bases.get(0))) {
-      throw new SeqshardException(
-          ErrorCode.BAD_INPUT,
-          "The cluster holds another cohort. Give the --seed, --size and other options of synth.");
-    }
-    return loaded;
-  }
-
-  /**
-   * Draws among the samples that some kept answer is about, as nothing would check the others: from
-   * the last batch, from the first, and then from all.
-   */
-  private List<Integer> draw(List<Integer> loaded) {
+  /** Draws among the samples that some kept answer is about, as nothing would check the others. */
+  private AnswerCheck drawSamples(LoadedSamples loaded) {
     List<List<String>> selections =
         LongStream.range(0, CENSUSES_THAT_GUIDE_THE_DRAW)
             .map(kept -> schedule.share().number(kept * keptOneIn))
             .filter(number -> number < allRequests)
             .mapToObj(number -> traffic.census(number).tags())
             .toList();
-    int last = loaded.getLast();
-    Collections.shuffle(loaded, new SplittableRandom(schedule.seed()));
-    loaded.removeIf(sample -> selections.stream().noneMatch(cohort.tags(sample)::containsAll));
-    return Streams.concat(
-            loaded.stream().filter(sample -> sample > last - BATCH_SAMPLES).limit(1),
-            loaded.stream().filter(sample -> sample < BATCH_SAMPLES).limit(1),
-            loaded.stream())
-        .distinct()
-        .limit(schedule.checkedSamples())
-        .toList();
+    Predicate<Integer> selected =
+        sample -> selections.stream().anyMatch(cohort.tags(sample)::containsAll);
+    int count = schedule.checkedSamples();
+    return new AnswerCheck(
+        cohort,
+        loaded.draw(count, schedule.seed(), selected),
+        loaded.drawComing(Math.min(count, COMING_SAMPLES), schedule.seed(), selected));
   }
 
   /** When the first measured census of a step is due, counted from 1970. */
@@ -164,8 +128,11 @@ public final class LoadGenerator implements AutoCloseable {
     while (System.nanoTime() < due) {
       LockSupport.parkNanos(due - System.nanoTime());
     }
-    if (System.nanoTime() - due > LATEST_SENDING.toNanos()) {
-      return new Request(dueMicros, slot.rate(), census.label(), 0, "", 0, 0, 0, "NEVER_SENT");
+    long queuedNanos = System.nanoTime() - due;
+    long queuedMicros = queuedNanos / 1000;
+    if (queuedNanos > LATEST_SENDING.toNanos()) {
+      return new Request(
+          dueMicros, slot.rate(), census.label(), 0, queuedMicros, "", 0, 0, 0, Request.NEVER_SENT);
     }
     long leastVersion = newestVersion.get();
     Caller.Outcome outcome = caller.ask(sql, due + GIVE_UP.toNanos());
@@ -177,7 +144,7 @@ public final class LoadGenerator implements AutoCloseable {
     if (reply != null) {
       newestVersion.accumulateAndGet(reply.version(), Math::max);
       boolean keep = number / schedule.share().generators() % keptOneIn == 0;
-      rows = check.take(census, reply.bytes(), keep);
+      rows = check.take(census, reply.version(), reply.bytes(), keep);
       if (rows < 0 || reply.version() < leastVersion) {
         error = rows < 0 ? "WRONG_ROWS" : "OLDER_VERSION";
         impossible.add(error + " at version " + reply.version() + " for " + sql);
@@ -188,6 +155,7 @@ public final class LoadGenerator implements AutoCloseable {
         slot.rate(),
         census.label(),
         latencyMicros,
+        queuedMicros,
         outcome.node().getAuthority(),
         outcome.tries(),
         reply == null ? 0 : reply.version(),
@@ -208,7 +176,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** Compares those with the samples' text, unless none was to be drawn. */
   public Verdict verify() {
     if (schedule.checkedSamples() == 0 || !impossible.isEmpty()) {
-      return new Verdict(0, 0, List.copyOf(impossible));
+      return new Verdict(0, 0, List.of(), List.copyOf(impossible));
     }
     return counts().compare(cohort);
   }

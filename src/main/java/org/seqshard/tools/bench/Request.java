@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param dueMicros since 1970, so that the logs of several machines merge
  * @param rate censuses a second that all generators offered at the time
+ * @param queuedMicros the part of the latency before it had a connection
  * @param error empty for an answer
  */
 public record Request(
@@ -16,6 +17,7 @@ public record Request(
     int rate,
     String label,
     long latencyMicros,
+    long queuedMicros,
     String node,
     int tries,
     long version,
@@ -23,28 +25,32 @@ public record Request(
     String error) {
 
   public static final String HEADER =
-      "due_us\trate\tclass\tlatency_us\tnode\ttries\tversion\trows\terror";
+      "due_us\trate\tclass\tlatency_us\tqueued_us\tnode\ttries\tversion\trows\terror";
+
+  static final String NEVER_SENT = "NEVER_SENT";
 
   /** Throws IllegalArgumentException for anything that {@link #line} did not write. */
   public static Request parse(String line) {
     List<String> cells = Splitter.on('\t').splitToList(line);
-    if (cells.size() != 9) {
-      throw new IllegalArgumentException("a line has 9 cells");
+    if (cells.size() != 10) {
+      throw new IllegalArgumentException("a line has 10 cells");
     }
     return new Request(
         Long.parseLong(cells.get(0)),
         Integer.parseInt(cells.get(1)),
         cells.get(2),
         Long.parseLong(cells.get(3)),
-        cells.get(4),
-        Integer.parseInt(cells.get(5)),
-        Long.parseLong(cells.get(6)),
-        Integer.parseInt(cells.get(7)),
-        cells.get(8));
+        Long.parseLong(cells.get(4)),
+        cells.get(5),
+        Integer.parseInt(cells.get(6)),
+        Long.parseLong(cells.get(7)),
+        Integer.parseInt(cells.get(8)),
+        cells.get(9));
   }
 
   public String line() {
     return Joiner.on('\t')
-        .join(dueMicros, rate, label, latencyMicros, node, tries, version, rows, error);
+        .join(
+            dueMicros, rate, label, latencyMicros, queuedMicros, node, tries, version, rows, error);
   }
 }

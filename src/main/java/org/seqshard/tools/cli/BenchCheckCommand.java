@@ -29,8 +29,8 @@ final class BenchCheckCommand implements Callable<Integer> {
   /** Returns whether all was right. */
   static boolean print(Verdict verdict) {
     System.err.printf(
-        "Checked %d counts of drawn samples, %d of them above zero, %d wrong.%n",
-        verdict.counts(), verdict.nonZero(), verdict.wrong().size());
+        "Checked %d counts of the drawn samples %s, %d of them above zero, %d wrong.%n",
+        verdict.counts(), verdict.samples(), verdict.nonZero(), verdict.wrong().size());
     verdict.wrong().stream().limit(WRONG_ANSWERS_SHOWN).forEach(System.err::println);
     return verdict.wrong().isEmpty();
   }

@@ -114,7 +114,7 @@ final class BenchCommand implements Callable<Integer> {
       log.println(Request.HEADER);
       Map<Integer, Report> reports = new LinkedHashMap<>();
       for (int rate : rates) {
-        reports.put(rate, new Report(generator.measuredFromMicros(reports.size()), List.of()));
+        reports.put(rate, new Report(generator.measuredFromMicros(reports.size())));
       }
       System.err.printf(
           "Measuring from Unix time %.3f, with --traffic-seed %d.%n",
@@ -127,7 +127,7 @@ final class BenchCommand implements Callable<Integer> {
       if (log.checkError()) {
         throw new IOException("cannot write " + logFile);
       }
-      boolean allAnswered = BenchReportCommand.print(reports);
+      boolean allAnswered = BenchReportCommand.print(reports, false);
       if (countsFile != null) {
         generator.counts().write(countsFile);
       }

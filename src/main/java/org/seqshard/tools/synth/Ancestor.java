@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The genome that related samples descend from, made a block at a time. Thread-safe. */
 final class Ancestor {
@@ -75,10 +76,9 @@ final class Ancestor {
     return (int) Math.min(BLOCK_BASES, bases - (long) block * BLOCK_BASES);
   }
 
-  byte[] text(int block) {
-    byte[] text = new byte[BLOCK_BASES];
-    unpack(block, text);
-    return Arrays.copyOf(text, blockLength(block));
+  /** Some letters of a block in upper case, or null if a repeat or a gap has any of them. */
+  byte @Nullable [] singleCopy(int block, int from, int to) {
+    return to <= blockLength(block) ? texts.get(block).unmasked(from, to) : null;
   }
 
   /** Makes all blocks on all cores, if they will stay in the heap and have not been made yet. */

@@ -112,6 +112,19 @@ public final class Cohort {
     return new SampleInput(name, tags(sample), Map.of(), fasta, tracks);
   }
 
+  /** The length of a sample's text, which is not made for this. */
+  public long bases(int sample) {
+    return assemblies.getUnchecked(sample).contigs().stream()
+        .flatMap(contig -> contig.stretches().stream())
+        .mapToLong(Stretch::length)
+        .sum();
+  }
+
+  /** Makes the text that samples share, on all cores, so that nothing waits for it later. */
+  public void prepare() {
+    common.prepare();
+  }
+
   Ancestor ancestor(int sample) {
     return spec.unrelated()
         ? new Ancestor(Dice.ANCESTORS.of(spec.seed(), sample).nextLong(), spec)

@@ -36,6 +36,11 @@ public final class Motifs {
         ancestor, track.equals(Cohort.GENE) ? features.genes() : features.promoters(), random);
   }
 
+  /** The name of a gene and of its promoter. */
+  public String gene(SplittableRandom random) {
+    return Cohort.GENE + (1 + random.nextInt(ancestor(random).features.genes().size()));
+  }
+
   /** Part of the Alu-like or the L1-like consensus. */
   public String repeat(SplittableRandom random) {
     RepeatFamilies families = ancestor(random).families;
@@ -88,23 +93,14 @@ public final class Motifs {
     for (int tries = 0; tries < MOST_TRIES; tries++) {
       Stretch place = places.get(random.nextInt(places.size()));
       long start = place.from() + random.nextLong(place.length() - LENGTH + 1);
-      byte[] text = ancestor.text((int) (start / Ancestor.BLOCK_BASES));
       int offset = (int) (start % Ancestor.BLOCK_BASES);
-      if (offset + LENGTH <= text.length && isUnique(text, offset)) {
-        return motif(text, offset, random);
+      byte[] text =
+          ancestor.singleCopy((int) (start / Ancestor.BLOCK_BASES), offset, offset + LENGTH);
+      if (text != null) {
+        return motif(text, 0, random);
       }
     }
     throw new IllegalStateException("the genome is too small to have single-copy text there");
-  }
-
-  /** Every repeat is in lower case. */
-  private static boolean isUnique(byte[] text, int offset) {
-    for (int i = offset; i < offset + LENGTH; i++) {
-      if ((text[i] & Letters.LOWER_CASE) != 0 || text[i] == 'N') {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static String motif(byte[] text, int offset, SplittableRandom random) {

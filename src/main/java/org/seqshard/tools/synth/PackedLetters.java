@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A block of the ancestor in a quarter of its bytes, so that a human's fits in a sender's heap. */
 final class PackedLetters {
@@ -63,6 +64,24 @@ final class PackedLetters {
       at++;
     }
     return at;
+  }
+
+  /** Null if any of these letters is in lower case or N. */
+  byte @Nullable [] unmasked(int from, int to) {
+    if (meets(masked, from, to) || meets(gaps, from, to)) {
+      return null;
+    }
+    byte[] letters = new byte[to - from];
+    for (int at = from; at < to; at++) {
+      letters[at - from] = (byte) BASES.charAt((fours[at / 4] >> (2 * (at % 4))) & 3);
+    }
+    return letters;
+  }
+
+  private static boolean meets(int[] runs, int from, int to) {
+    int found = Arrays.binarySearch(runs, from);
+    int next = found >= 0 ? found + 1 : -found - 1;
+    return next % 2 == 1 || (next < runs.length && runs[next] < to);
   }
 
   /** Writes up to three more letters than there are. */

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +36,7 @@ class AnswerCheckTest {
     var reference = new Reference(List.of(sample));
     var source = MatchSource.newBuilder().addAllMotifs(motifs).setMaxMismatches(2).build();
     for (String track : List.of(Cohort.PROMOTER, Cohort.GENE)) {
-      int[] expected = new int[motifs.size()];
+      long[] expected = new long[motifs.size()];
       MotifSearch.run(
           sample,
           source,
@@ -47,9 +46,26 @@ class AnswerCheckTest {
             expected[motifs.indexOf(hit.motif())] += inside ? 1 : 0;
           });
 
-      assertArrayEquals(expected, CensusCounter.count(sample, track, motifs));
-      assertTrue(IntStream.of(expected).sum() > 50);
+      var questions = motifs.stream().map(m -> new Question.Hits(track, 2, List.of(m))).toList();
+      assertArrayEquals(expected, CensusCounter.count(sample, questions));
+      assertTrue(LongStream.of(expected).sum() > 50);
     }
+  }
+
+  @Test
+  void comingSampleIsCheckedFromTheFirstVersionThatNamesIt() {
+    var cohort = new Cohort(CohortSpec.related(1, 100_000));
+    String motif = new Motifs(cohort, 1).singleCopyIn(Cohort.GENE, new SplittableRandom(1));
+    var census = new Census(Census.Kind.FRESH, motif, Cohort.GENE, List.of("trial"));
+    var check = new AnswerCheck(cohort, List.of(), List.of(0));
+
+    check.take(census, 1, "sample\thits\n".getBytes(US_ASCII), true);
+    check.take(census, 2, "sample\thits\n".getBytes(US_ASCII), true);
+    check.take(census, 2, "sample\thits\nS00000\t1\n".getBytes(US_ASCII), true);
+    Verdict verdict = check.counts().compare(cohort);
+
+    assertEquals(2, verdict.counts());
+    assertEquals(1, verdict.wrong().size());
   }
 
   @Test
@@ -57,17 +73,17 @@ class AnswerCheckTest {
     var cohort = new Cohort(CohortSpec.related(1, 100_000));
     String motif = new Motifs(cohort, 1).singleCopyIn(Cohort.GENE, new SplittableRandom(1));
     var census = new Census(Census.Kind.FRESH, motif, Cohort.GENE, List.of("trial"));
-    var check = new AnswerCheck(cohort, List.of(0));
+    var check = new AnswerCheck(cohort, List.of(0), List.of());
 
-    assertEquals(-1, check.take(census, "".getBytes(US_ASCII), true));
+    assertEquals(-1, check.take(census, 1, "".getBytes(US_ASCII), true));
     assertEquals(
-        -1, check.take(census, "sample\thits\nS00000\t1\nS00000\t1\n".getBytes(US_ASCII), true));
-    assertEquals(-1, check.take(census, "sample\thits\nS00001\t1\n".getBytes(US_ASCII), true));
-    assertEquals(1, check.take(census, "sample\thits\nS00000\t1\n".getBytes(US_ASCII), true));
-    assertEquals(new Verdict(1, 1, List.of()), check.counts().compare(cohort));
+        -1, check.take(census, 1, "sample\thits\nS00000\t1\nS00000\t1\n".getBytes(US_ASCII), true));
+    assertEquals(-1, check.take(census, 1, "sample\thits\nS00001\t1\n".getBytes(US_ASCII), true));
+    assertEquals(1, check.take(census, 1, "sample\thits\nS00000\t1\n".getBytes(US_ASCII), true));
+    assertEquals(new Verdict(1, 1, List.of("S00000"), List.of()), check.counts().compare(cohort));
 
-    assertEquals(0, check.take(census, "sample\thits\n".getBytes(US_ASCII), true));
-    assertEquals(1, check.take(census, "sample\thits\nS00000\t2\n".getBytes(US_ASCII), true));
+    assertEquals(0, check.take(census, 1, "sample\thits\n".getBytes(US_ASCII), true));
+    assertEquals(1, check.take(census, 1, "sample\thits\nS00000\t2\n".getBytes(US_ASCII), true));
     Path saved = folder.resolve("counts");
     check.counts().write(saved);
     assertEquals(2, Counts.read(List.of(saved)).compare(cohort).wrong().size());

@@ -40,7 +40,7 @@ class LoadGeneratorTest {
       var _ = cluster.query(traffic.census(0).sql());
 
       var generator = new LoadGenerator(client, cohort, schedule);
-      var report = new Report(generator.measuredFromMicros(0), List.of());
+      var report = new Report(generator.measuredFromMicros(0));
       generator.run(report::add);
       generator.close();
       Verdict verdict = generator.verify();

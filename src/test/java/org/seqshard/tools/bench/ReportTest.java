@@ -18,7 +18,7 @@ class ReportTest {
   /** Ten a second for 30 s. Two fail just after second 15, and the others take 1 ms. */
   private static Request request(long n) {
     String error = n == 151 || n == 152 ? "OVERLOADED" : "";
-    return new Request(START + n * 100_000, 10, "fresh/gene", 1000, "a:1", 1, 1, 3, error);
+    return new Request(START + n * 100_000, 10, "fresh/gene", 1000, 0, "a:1", 1, 1, 3, error);
   }
 
   private static Path log(Path file, int parity) throws IOException {
@@ -31,18 +31,23 @@ class ReportTest {
   void logsMergeAndFailuresCountAsInfinitelySlow(@TempDir Path folder) throws IOException {
     List<Path> logs = List.of(log(folder.resolve("odd"), 1), log(folder.resolve("even"), 0));
 
-    Report report = RequestLogs.merge(logs, List.of(START + 15_000_000)).get(10);
+    Path faults =
+        Files.writeString(folder.resolve("faults"), "1700000015.0 KILL db7\n\n1700000099\n");
 
+    Report report = RequestLogs.merge(logs, RequestLogs.faults(List.of(faults)), 10).get(10);
+
+    assertEquals("[10, 9, 1, 0, 0, 1, 1, 1, 0]", report.rateRow().toString());
     assertEquals(Map.of("OVERLOADED", 2L), report.errors());
     assertEquals(
         List.of(
-            "[0-10 s, 100, 0, 0, 100, 1.00, 1.00, 1.00]",
-            "[10-20 s, 100, 2, 0, 100, 1.00, inf, inf]",
-            "[20-30 s, 100, 0, 0, 100, 1.00, 1.00, 1.00]",
-            "[fresh/gene, 300, 2, 0, 300, 1.00, 1.00, inf]",
-            "[after fault at 15 s, 100, 2, 0, 100, 1.00, inf, inf]",
-            "[between faults, 200, 0, 0, 200, 1.00, 1.00, 1.00]",
-            "[all, 300, 2, 0, 300, 1.00, 1.00, inf]"),
+            "[0-10 s, 100, 0, 0, 100, 1.00, 1.00, 1.00, 1]",
+            "[10-20 s, 100, 2, 0, 100, 1.00, inf, inf, 1]",
+            "[20-30 s, 100, 0, 0, 100, 1.00, 1.00, 1.00, 1]",
+            "[fresh/gene, 300, 2, 0, 300, 1.00, 1.00, inf, 1]",
+            "[after KILL db7 at 15 s, 100, 2, 0, 100, 1.00, inf, inf, 1]",
+            "[after any fault, 100, 2, 0, 100, 1.00, inf, inf, 1]",
+            "[between faults, 200, 0, 0, 200, 1.00, 1.00, 1.00, 1]",
+            "[all, 300, 2, 0, 300, 1.00, 1.00, inf, 1]"),
         report.rows().stream().map(List::toString).toList());
   }
 }

@@ -72,7 +72,9 @@ class CohortTest {
     Ancestor ancestor = cohort.ancestor(0);
     var ancestral = new StringBuilder();
     for (int block = 0; block < ancestor.blocks(); block++) {
-      ancestral.append(new String(ancestor.text(block), StandardCharsets.US_ASCII));
+      byte[] text = new byte[Ancestor.BLOCK_BASES];
+      ancestor.unpack(block, text);
+      ancestral.append(new String(text, 0, ancestor.blockLength(block), StandardCharsets.US_ASCII));
     }
     int same = 0;
     int all = 0;

@@ -119,7 +119,7 @@ public final class Comparison {
       requireRight(warmUp);
     }
     try (LoadGenerator measured = generator(time, 2)) {
-      var report = new Report(measured.measuredFromMicros(0), List.of());
+      var report = new Report(measured.measuredFromMicros(0));
       double before = cluster.cpuSeconds();
       measured.run(report::add);
       double seconds = cluster.cpuSeconds() - before;
