@@ -18,6 +18,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.wire.AssignGroups;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Section;
 
 /**
  * Works out which ranges form groups and which nodes should hold them, starting from what the
@@ -75,6 +76,16 @@ public final class Assigner {
     }
     boolean same = assign.getNodesCount() + assign.getRangesCount() == 0;
     return same ? Optional.empty() : Optional.of(assign.build());
+  }
+
+  /** Frees the hosts of sections that are about to go, for those that take their place. */
+  public void release(Set<Section> dropped) {
+    for (Team team : teams.values()) {
+      if (!team.layer.isBins()
+          && team.ranges().stream().map(Range::getSection).allMatch(dropped::contains)) {
+        List.copyOf(team.hosts).forEach(team::remove);
+      }
+    }
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
@@ -58,18 +59,21 @@ public record BuildSteps(Build build, CatalogState parent) {
     }
     runs.removeIf(run -> !sections.contains(run.getSection()));
     List<Range> suffixRanges = new ArrayList<>();
+    List<Range> unplaced = new ArrayList<>();
     for (Section section : sections) {
       List<SectionRun> own = runs.stream().filter(run -> run.getSection().equals(section)).toList();
       if (fresh.contains(section)) {
-        suffixRanges.addAll(firstSuffixRanges(section, own));
+        unplaced.addAll(firstSuffixRanges(section, own));
       } else if (!own.isEmpty()) {
         suffixRanges.addAll(existing.get(section));
       }
     }
+    Set<Section> dropped = Sets.difference(existing.keySet(), Set.copyOf(sections));
+    if (!unplaced.isEmpty()) {
+      suffixRanges.addAll(build.place(unplaced, dropped));
+    }
     var _ = build.run("suffixes", suffixRanges, sortStage(runs, made));
-    return build.finish().toBuilder()
-        .addAllDroppedSections(Sets.difference(existing.keySet(), Set.copyOf(sections)))
-        .build();
+    return build.finish().toBuilder().addAllDroppedSections(dropped).build();
   }
 
   private static Coverage coverage(List<Made> bins) {
@@ -117,11 +121,17 @@ public record BuildSteps(Build build, CatalogState parent) {
             .mapToLong(a -> a.getUpload().getBases())
             .summaryStatistics();
     int count = BuildWidth.binRanges(parent, bases.getMax(), bases.getSum());
-    return build.place(
-        Range.newBuilder().setKind(RangeKind.BIN_RANGE),
+    List<Bound> bounds =
         LongStream.rangeClosed(0, count)
             .mapToObj(i -> Bound.newBuilder().setKey(i * Candidate.KEYS / count).build())
-            .toList());
+            .toList();
+    return build.place(between(bounds, Range.newBuilder().setKind(RangeKind.BIN_RANGE)), Set.of());
+  }
+
+  private static List<Range> between(List<Bound> bounds, Range.Builder like) {
+    return IntStream.range(1, bounds.size())
+        .mapToObj(i -> like.setLow(bounds.get(i - 1)).setHigh(bounds.get(i)).build())
+        .toList();
   }
 
   /** Of equal sizes, and at most half full. Those of variants leave room for the cohort to grow. */
@@ -141,6 +151,6 @@ public record BuildSteps(Build build, CatalogState parent) {
     bounds.addAll(SuffixCuts.cuts(samples, Math.toIntExact(Math.max(least, bySize))));
     bounds.add(SuffixCuts.END);
     var like = Range.newBuilder().setKind(RangeKind.SUFFIX_RANGE).setSection(section);
-    return build.place(like, bounds);
+    return between(bounds, like);
   }
 }

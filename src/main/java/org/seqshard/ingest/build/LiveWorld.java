@@ -34,6 +34,10 @@ final class LiveWorld implements World, AutoCloseable {
   /** A smaller stage is not worth a call of its own. */
   private static final int LARGE_STAGE_BYTES = 16 << 10;
 
+  /** A pass over thousands of rows for every answer would take the core from queries. */
+  private static final int REST_TO_WORK = 9;
+
+  private final Stopwatch working = Stopwatch.createUnstarted();
   private final Semaphore stageBytes = new Semaphore(MOST_STAGE_BYTES_UNDER_WAY, true);
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -116,11 +120,15 @@ final class LiveWorld implements World, AutoCloseable {
       throw BuildSpaces.ended();
     }
     try {
+      if (Foreground.isBusy()) {
+        NANOSECONDS.sleep(Math.min(most.toNanos(), REST_TO_WORK * working.elapsed(NANOSECONDS)));
+      }
       for (Runnable answer = answers.poll(most.toNanos(), NANOSECONDS);
           answer != null;
           answer = answers.poll()) {
         answer.run();
       }
+      working.reset().start();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw Workers.stopping(e);

@@ -3,7 +3,6 @@ package org.seqshard.ingest.table;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +12,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.seqshard.cluster.replica.Assigner;
-import org.seqshard.wire.Bound;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.Stage;
 import org.seqshard.wire.Staged;
 
@@ -64,12 +63,9 @@ public final class Build {
     this.assigner = Suppliers.memoize(() -> new Assigner(crew.placement));
   }
 
-  /** New ranges between neighbouring bounds, with the nodes that are to hold them as replicas. */
-  public List<Range> place(Range.Builder like, List<Bound> bounds) {
-    List<Range> ranges = new ArrayList<>();
-    for (int i = 1; i < bounds.size(); i++) {
-      ranges.add(like.setLow(bounds.get(i - 1)).setHigh(bounds.get(i)).build());
-    }
+  /** Gives new ranges the nodes that are to hold them, as replicas. */
+  public List<Range> place(List<Range> ranges, Set<Section> dropped) {
+    assigner.get().release(dropped);
     return assigner.get().place(ranges);
   }
 

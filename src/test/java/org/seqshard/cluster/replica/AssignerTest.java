@@ -101,6 +101,41 @@ class AssignerTest {
     }
   }
 
+  @Test
+  void smallGroupsOfSuffixesAreJoinedOnlyBetweenLoads() {
+    var cluster = new SimulatedCluster(100, 0);
+    cluster.giveEachNode(CACHE_BYTES);
+    cluster.setBuilding(true);
+    cluster.grow(BIN_RANGE, 8_000 * MB);
+    cluster.addSection("gene", Section.Text.PLAIN, 2_000 * MB);
+    cluster.addSection("gene", Section.Text.VARIANT, 400 * MB, 24);
+    int first = cluster.teams(SUFFIX_RANGE).size();
+
+    cluster.settle();
+    assertTrue(cluster.teams(SUFFIX_RANGE).size() >= first);
+
+    cluster.setBuilding(false);
+    cluster.settle();
+    assertTrue(cluster.teams(SUFFIX_RANGE).size() < first);
+  }
+
+  @Test
+  void sectionsThatReplaceOthersStartOnAllTheirNodes() {
+    var cluster = new SimulatedCluster(50, 0);
+    cluster.giveEachNode(CACHE_BYTES);
+    cluster.addSection("promoter", Section.Text.ALL, 300 * MB);
+    cluster.settle();
+    Range old = cluster.ranges(SUFFIX_RANGE).getLast();
+    Section plain = old.getSection().toBuilder().setText(Section.Text.PLAIN).build();
+    var assigner = new Assigner(cluster.placement());
+
+    assigner.release(Set.of(old.getSection()));
+    List<Range> placed =
+        assigner.place(List.of(Range.newBuilder().setKind(SUFFIX_RANGE).setSection(plain).build()));
+
+    assertEquals(50, placed.getFirst().getReplicasCount());
+  }
+
   /** 9,000 samples on machines of 4 GiB. */
   private static SimulatedCluster grown(SimulatedCluster cluster, long binBytes, long suffixBytes) {
     cluster.giveEachNode(CACHE_BYTES);

@@ -93,7 +93,10 @@ final class SimulatedCluster {
 
   /** Adds a section of the suffix array, in eight ranges or as many more as its size needs. */
   void addSection(String track, Section.Text text, long bytes) {
-    int count = (int) Math.max(8, 2 * bytes / SETTINGS.getRangeBytes());
+    addSection(track, text, bytes, (int) Math.max(8, 2 * bytes / SETTINGS.getRangeBytes()));
+  }
+
+  void addSection(String track, Section.Text text, long bytes, int count) {
     var range =
         Range.newBuilder()
             .setKind(RangeKind.SUFFIX_RANGE)
