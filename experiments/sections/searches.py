@@ -37,14 +37,26 @@ def count(some, mismatches, more="", key="motif"):
     )
 
 
-def batch(number):
-    listed = "', '".join(motifs[8 + number % 60 * 10_000 :][:10_000])
+def listing(some):
+    listed = "', '".join(some)
     return (
         "SELECT motif, sample, chrom, chrom_start, strand FROM matches"
         f" WHERE motif IN ('{listed}') AND mismatches <= 2"
     )
 
 
+def batch(number):
+    return listing(motifs[8 + number % 60 * 10_000 :][:10_000])
+
+
+def regions(track, test):
+    return f"SELECT sample, count(*) FROM regions WHERE track = '{track}' AND {test} GROUP BY sample"
+
+
+PAIRS = (
+    "regions a JOIN regions b ON overlapping(a.locus, b.locus)"
+    " WHERE a.track = 'peak' AND b.track = 'gene'"
+)
 PAM = "AND pam = 'NGG'"
 QUERIES = {
     "alu": lambda i: count([motifs[i % 8]], 2, key="sample"),
@@ -53,6 +65,8 @@ QUERIES = {
     "guide4": lambda i: count([drawn(i, 20)], 4),
     "guide4pam": lambda i: count([drawn(i, 20)], 4, PAM),
     "guides20": lambda i: count([drawn(20 * i + j, 20) for j in range(20)], 4, PAM),
+    "6k0": lambda i: count([drawn(i, 6)], 0),
+    "8k1": lambda i: count([drawn(i, 8)], 1),
     "8k0": lambda i: count([drawn(i, 8)], 0),
     "8k0/promoter": lambda i: count([drawn(i, 8)], 0, "AND inside(locus, 'promoter')"),
     "10k0": lambda i: count([drawn(i, 10)], 0),
@@ -62,6 +76,14 @@ QUERIES = {
     "16k2": lambda i: count([drawn(i, 16)], 2),
     "24k2": lambda i: count([drawn(i, 24)], 2),
     "batch": batch,
+    "alus": lambda i: count(motifs[:8], 2, key="sample"),
+    "alus/listed": lambda i: listing(motifs[:8]),
+    "join": lambda i: f"SELECT a.sample, count(*) FROM {PAIRS} GROUP BY a.sample",
+    "join/listed": lambda i: f"SELECT a.sample, a.name, b.chrom_start FROM {PAIRS}",
+    "overlapping": lambda i: regions("gene", "overlapping(locus, 'peak')"),
+    "near": lambda i: regions("peak", "near(locus, 'gene', 100000)"),
+    "letters": lambda i: "SELECT sample, sequence_at(locus, 20, 20) FROM matches"
+    f" WHERE motif = '{drawn(i, 9)}'",
 }
 
 for case in cases:

@@ -99,6 +99,7 @@ public final class Node implements Closeable {
 
     var shard = new ShardService(store, peers.health());
     parts.register(shard::close);
+    parts.register(shard.keepWarm(setup.cacheBytes()));
     var copies = new FileCopy(addresses.name(), store, peers, catalog::isUp);
     loads = new Loads(catalog, peers, store, folder.resolve("uploads"), copies);
     parts.register(loads::close);

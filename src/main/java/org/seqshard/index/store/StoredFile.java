@@ -39,6 +39,9 @@ public final class StoredFile {
       AtomicBoolean foundDamaged,
       Runnable onDamage) {}
 
+  /** Any disk reads so much at once. A longer wait for a page would hold up the collector. */
+  private static final int LOAD_BYTES = 120 << 10;
+
   private final Source source;
   private final MemorySegment mapping;
   private final MemorySegment body;
@@ -85,6 +88,18 @@ public final class StoredFile {
     try (var channel = FileChannel.open(source.file.toPath())) {
       return new StoredFile(source, Mappings.pageByPage(channel));
     }
+  }
+
+  /** Brings a stretch into the system's cache, where it then counts as just used. */
+  public void load(long from, long to) {
+    for (long at = from; at < to; at += LOAD_BYTES) {
+      source.whole.asSlice(HEADER_BYTES + at, Math.min(LOAD_BYTES, to - at)).load();
+    }
+  }
+
+  /** The same for all of it, with its checksums. */
+  public void loadAll() {
+    load(0, body.byteSize() + checksums.byteSize());
   }
 
   /** How many bytes the writer wrote. */

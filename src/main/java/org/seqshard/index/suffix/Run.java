@@ -94,6 +94,25 @@ final class Run {
     return blocksAt + Integer.divideUnsigned(line, BLOCK_LINES) * blockBytes + column * columnBytes;
   }
 
+  long restBytes() {
+    return tableAt - blocksAt - (long) RESTS * lines * Lines.BYTES;
+  }
+
+  /** Brings all but the rests into the system's cache. */
+  void loadSieves() {
+    file.load(0, blocksAt);
+    for (int line = 0; line < lines; line += BLOCK_LINES) {
+      file.load(sievesAt(line, false), restsAt(line));
+    }
+    file.load(tableAt, file.size());
+  }
+
+  void loadRests() {
+    for (int line = 0; line < lines; line += BLOCK_LINES) {
+      file.load(restsAt(line), Math.min(tableAt, sievesAt(line, false) + blockBytes));
+    }
+  }
+
   /** Loads some lines into the cache, all at once. */
   void touch(long[] places, int count) {
     int sum = 0;

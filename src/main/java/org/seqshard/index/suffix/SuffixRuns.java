@@ -22,6 +22,21 @@ public final class SuffixRuns {
     return RunLayout.read(file).entries();
   }
 
+  /** The bytes that a seek reads only for entries that have passed their sieves. */
+  public static long restBytes(StoredFile run) {
+    return new Run(run).restBytes();
+  }
+
+  /** Brings those into the system's cache. */
+  public static void loadRests(StoredFile run) {
+    new Run(run).loadRests();
+  }
+
+  /** The same for all the others. */
+  public static void loadSieves(StoredFile run) {
+    new Run(run).loadSieves();
+  }
+
   /** About how many entries runs of this total size hold. */
   public static long entriesIn(long bytes) {
     return bytes / ENTRY_BYTES;

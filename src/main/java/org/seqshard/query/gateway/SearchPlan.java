@@ -57,9 +57,6 @@ final class SearchPlan {
 
   private static final int MAX_NARROW_CANDIDATES = 1 << 17;
 
-  /** What a machine of 4 GiB keeps of such a track. */
-  private static final long MAX_RESIDENT_BYTES = 1500 << 20;
-
   /** Beyond that, each motif of a batch may have as many as a single copy with its variants. */
   private static final int CANDIDATES_A_MOTIF = 64;
 
@@ -254,8 +251,7 @@ final class SearchPlan {
     var work =
         SeekWork.newBuilder()
             .setSource(source)
-            .setMaxRangeCandidates((int) share)
-            .setResident(isNarrow() && scope.bytes() <= MAX_RESIDENT_BYTES);
+            .setMaxRangeCandidates((int) share);
     return RangeWork.of(ShardRequest.newBuilder().setSeek(work), needs, seekNanos);
   }
 

@@ -24,7 +24,7 @@ final class SuffixSections {
    *
    * @param bases of the text that they index, variants included
    */
-  record Scope(String track, List<Part> parts, double bases, long bytes) {}
+  record Scope(String track, List<Part> parts, double bases) {}
 
   private final Map<String, Scope> byTrack = new HashMap<>();
   private final Scope whole;
@@ -35,7 +35,7 @@ final class SuffixSections {
     for (Section section : indexes.keySet()) {
       byTrack.computeIfAbsent(section.getTrack(), track -> scope(track, deep, indexes, stride));
     }
-    this.whole = byTrack.getOrDefault(Sections.NO_TRACK, new Scope("", List.of(), 0, 0));
+    this.whole = byTrack.getOrDefault(Sections.NO_TRACK, new Scope("", List.of(), 0));
     this.localRuns = bins.routes().stream().mapToLong(Route::localRuns).sum();
   }
 
@@ -56,8 +56,7 @@ final class SuffixSections {
     return new Scope(
         track,
         parts,
-        parts.stream().mapToLong(p -> p.entries * p.stride).sum(),
-        parts.stream().mapToLong(p -> p.index.bytes()).sum());
+        parts.stream().mapToLong(p -> p.entries * p.stride).sum());
   }
 
   Scope whole() {

@@ -60,6 +60,7 @@ final class BinScanner {
       } else if (found.get().length > 0) {
         WorkMemory.take(3L * found.get().length * Long.BYTES);
         candidates.add(found.get());
+        target.range().noteCandidates(found.get().length);
         waiting.add(target);
       }
       if (!waiting.isEmpty() && (candidates.size() >= PASS_CANDIDATES || !rest.hasNext())) {
@@ -87,6 +88,7 @@ final class BinScanner {
       int before = candidates.size();
       CandidateCodec.unpack(target.read().getItems(), candidates);
       WorkMemory.take(3L * (candidates.size() - before) * Long.BYTES);
+      target.range().noteCandidates(candidates.size() - before);
     }
     long[] sorted = candidates.toArray();
     Arrays.sort(sorted);

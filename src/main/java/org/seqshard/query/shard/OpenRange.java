@@ -1,8 +1,10 @@
 package org.seqshard.query.shard;
+import org.seqshard.query.shard.FileUse.Part;
+import java.util.function.Consumer;
 
 import com.google.common.base.Suppliers;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.StoredFile;
@@ -11,22 +13,26 @@ import org.seqshard.index.suffix.SuffixRange;
 
 /** One set of a range's files, ready to read. Thread-safe. */
 final class OpenRange {
-  /** So many look-ups' page faults cost about what reading a whole range in order does. */
-  private static final int LOOKUPS_TO_READ_AHEAD = 500;
+  // The pages that each reads of one file. Local seeks are mostly for repeats.
+  private static final int SIEVE_PAGES_A_LOOKUP = 30;
+  private static final int REST_PAGES_A_LOOKUP = 2;
+  private static final int SIEVE_PAGES_A_LOCAL_SEEK = 200;
+  private static final int REST_PAGES_A_LOCAL_SEEK = 100;
+  private static final int TEXT_PAGES_A_CANDIDATE = 2;
 
   private final List<StoredFile> files;
   private final Supplier<BinRange> bins;
   private final Supplier<BinRange> sweptBins;
   private final Supplier<SuffixRange> suffixes;
-  private final Supplier<SuffixRange> residentSuffixes;
   private final Supplier<LocalSuffixes> localSuffixes;
-  private final AtomicLong residentLookups = new AtomicLong();
+  private final LongAdder lookups = new LongAdder();
+  private final LongAdder localSeeks = new LongAdder();
+  private final LongAdder candidates = new LongAdder();
 
   OpenRange(List<StoredFile> files) {
     this.files = files;
     this.bins = Suppliers.memoize(() -> BinRange.open(files));
     this.sweptBins = Suppliers.memoize(() -> BinRange.open(readingAhead()));
-    this.residentSuffixes = Suppliers.memoize(() -> SuffixRange.open(readingAhead()));
     this.suffixes = Suppliers.memoize(() -> SuffixRange.open(files));
     this.localSuffixes = Suppliers.memoize(() -> new LocalSuffixes(files));
   }
@@ -44,18 +50,40 @@ final class OpenRange {
     return files.stream().map(StoredFile::readingAhead).toList();
   }
 
-  /**
-   * Linux evicts the pages of a mapping that does not read ahead however often they are used. So a
-   * range that fits in memory, and is in steady use, is read through the other mapping. See
-   * journal/page-advice.md.
-   */
-  SuffixRange suffixes(boolean resident, int lookups) {
-    boolean steady = resident && residentLookups.addAndGet(lookups) > LOOKUPS_TO_READ_AHEAD;
-    return (steady ? residentSuffixes : suffixes).get();
+  SuffixRange suffixes(int forLookups) {
+    lookups.add(forLookups);
+    return suffixes.get();
   }
 
   LocalSuffixes localSuffixes() {
+    localSeeks.increment();
     return localSuffixes.get();
+  }
+
+  void noteCandidates(int count) {
+    candidates.add(count);
+  }
+
+  /** Gives the files' uses since the last call. */
+  void takeUses(Consumer<FileUse> sink) {
+    long lookedUp = lookups.sumThenReset();
+    long sought = localSeeks.sumThenReset();
+    long settled = candidates.sumThenReset();
+    for (StoredFile file : files) {
+      switch (file.ref().getKind()) {
+        case SUFFIXES -> {
+          sink.accept(new FileUse(file, Part.SIEVES, SIEVE_PAGES_A_LOOKUP * lookedUp));
+          sink.accept(new FileUse(file, Part.RESTS, REST_PAGES_A_LOOKUP * lookedUp));
+        }
+        case LOCAL_PLAIN, LOCAL_VARIANTS -> {
+          sink.accept(new FileUse(file, Part.SIEVES, SIEVE_PAGES_A_LOCAL_SEEK * sought));
+          sink.accept(new FileUse(file, Part.RESTS, REST_PAGES_A_LOCAL_SEEK * sought));
+        }
+        case TEXT, MARKS ->
+            sink.accept(new FileUse(file, Part.ALL, TEXT_PAGES_A_CANDIDATE * settled));
+        default -> {}
+      }
+    }
   }
 
   /** Whether the files are still as they were opened, so that what was read from them holds. */

@@ -50,6 +50,14 @@ final class OpenRanges {
     return targets;
   }
 
+  /** The uses of files since the last call. It keeps no set from going idle. */
+  List<FileUse> takeUses() {
+    List<FileUse> uses = new ArrayList<>();
+    bySet.asMap().values().forEach(range -> range.takeUses(uses::add));
+    uses.removeIf(use -> use.pages() == 0);
+    return uses;
+  }
+
   /**
    * Forgets the sets with a file that has changed or failed a check, and throws if there are any.
    */

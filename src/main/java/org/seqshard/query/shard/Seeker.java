@@ -15,7 +15,6 @@ import org.seqshard.wire.ShardReply;
 final class Seeker {
   private final Probe[] probes;
   private final long maxCandidates;
-  private final boolean resident;
   private final Cancellation cancellation;
   private final LongArrayList found = new LongArrayList();
   private final LongConsumer takeForReply = WorkMemory.taker();
@@ -24,7 +23,6 @@ final class Seeker {
   Seeker(SeekWork work, int ranges, Cancellation cancellation) {
     this.probes = Pattern.of(work.getSource()).stream().map(Pattern::probe).toArray(Probe[]::new);
     this.maxCandidates = (long) work.getMaxRangeCandidates() * ranges;
-    this.resident = work.getResident();
     this.cancellation = cancellation;
   }
 
@@ -36,7 +34,7 @@ final class Seeker {
         long[] lookups = LongBytes.unpack(target.read().getItems());
         target
             .range()
-            .suffixes(resident, lookups.length)
+            .suffixes(lookups.length)
             .seek(lookups, pattern -> probes[pattern], cancellation, candidates);
       }
       keep(candidates.distinct());

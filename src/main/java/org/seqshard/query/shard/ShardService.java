@@ -1,4 +1,5 @@
 package org.seqshard.query.shard;
+import java.io.Closeable;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -79,6 +80,16 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     this.rumours = rumours;
     this.memory = memory;
     this.ranges = new OpenRanges(store);
+  }
+
+  /** From now on, keeps the files that are read most within so much of the system's cache. */
+  public Closeable keepWarm(long cacheBytes) {
+    return Thread.ofPlatform()
+            .daemon()
+            .name("warm-files")
+            .priority(Thread.MIN_PRIORITY)
+            .start(new WarmFiles(cacheBytes, ranges::takeUses))
+        ::interrupt;
   }
 
   /** The time spent so far on seeks and counts, by range id. */

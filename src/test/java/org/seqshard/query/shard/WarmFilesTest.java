@@ -1,0 +1,64 @@
+package org.seqshard.query.shard;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.index.store.StoredFile;
+import org.seqshard.index.suffix.SuffixSorter;
+import org.seqshard.query.shard.FileUse.Part;
+import org.seqshard.wire.FileKind;
+
+class WarmFilesTest {
+  @TempDir Path folder;
+  private List<FileUse> uses = List.of();
+
+  private StoredFile run(int bases) {
+    var store = FileStore.scratch(folder);
+    try (var sorter = new SuffixSorter(1, FileKind.SUFFIXES, store, bases)) {
+      sorter.add(1, 0, new SplittableRandom(1).longs(bases / 32 + 1).toArray(), bases);
+      return store.openScattered(sorter.finish().orElseThrow());
+    }
+  }
+
+  private List<String> round(WarmFiles warm, FileUse... newUses) {
+    uses = List.of(newUses);
+    List<FileUse> chosen = warm.choose();
+    chosen.forEach(FileUse::load);
+    return chosen.stream().map(FileUse::name).toList();
+  }
+
+  @Test
+  void keepsWhatIsReadMostForItsSizeAsFarAsThereIsRoom() {
+    StoredFile large = run(100_000);
+    var sieves = new FileUse(large, Part.SIEVES, 3000);
+    var rests = new FileUse(large, Part.RESTS, 200);
+    var small = new FileUse(run(1000), Part.ALL, 200);
+    assertEquals(large.size(), sieves.bytes() + rests.bytes());
+    assertTrue(sieves.bytes() < rests.bytes());
+
+    assertEquals(
+        List.of(small.name(), sieves.name(), rests.name()),
+        round(new WarmFiles(2 * large.size(), () -> uses), rests, sieves, small));
+    assertEquals(
+        List.of(small.name(), sieves.name()),
+        round(new WarmFiles(large.size(), () -> uses), rests, sieves, small));
+    assertEquals(List.of(), round(new WarmFiles(0, () -> uses), rests, sieves, small));
+  }
+
+  @Test
+  void keepsAFileOnlyWhileItIsInSteadyUse() {
+    var warm = new WarmFiles(Long.MAX_VALUE, () -> uses);
+    var few = new FileUse(run(100_000), Part.ALL, 3);
+
+    assertEquals(List.of(), round(warm, few));
+    assertEquals(List.of(few.name()), round(warm, few, few, few));
+    assertEquals(List.of(few.name()), round(warm, few));
+    assertEquals(List.of(), round(warm));
+  }
+}
