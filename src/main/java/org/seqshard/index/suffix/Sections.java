@@ -19,8 +19,11 @@ public final class Sections {
   /** What the whole text's sections have for a track. */
   public static final String NO_TRACK = "";
 
-  /** Below this, entries for every variant are few, and spare seeks the extra mismatch. */
-  public static final int USUAL_DEEP_AT = 100;
+  /** Below this, entries for every variant take fewer bytes, and spare seeks the extra mismatch. */
+  private static final int USUAL_DEEP_AT = 1000;
+
+  /** Text of over 256 Mb, by default, has repeats whose candidates are too many for a gateway. */
+  private static final int LARGE_TEXT_DEEP_AT = 100;
 
   /** Less text, by default 1 Mb, is scanned at once, so local suffixes would only take room. */
   private static final int RANGE_BYTES_A_DEEP_BASE = 256;
@@ -74,8 +77,9 @@ public final class Sections {
   /** The sections to have after a build, given those before it and all the bases after it. */
   public static List<Section> choose(
       Collection<Section> before, Coverage coverage, long sampleBases, Settings settings) {
-    long deepAt = settings.getDeepAt() == 0 ? USUAL_DEEP_AT : settings.getDeepAt();
     long dictionary = Math.max(1, coverage.getDictionary());
+    int usual = dictionary < settings.getRangeBytes() ? USUAL_DEEP_AT : LARGE_TEXT_DEEP_AT;
+    long deepAt = settings.getDeepAt() == 0 ? usual : settings.getDeepAt();
     boolean large = dictionary >= settings.getRangeBytes() / RANGE_BYTES_A_DEEP_BASE;
     boolean deep = areDeep(before) || (large && sampleBases / deepAt >= dictionary);
     List<Map.Entry<String, Double>> shares = new ArrayList<>();

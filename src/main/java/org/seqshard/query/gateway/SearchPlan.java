@@ -248,10 +248,7 @@ final class SearchPlan {
     // Replies wait here before they are counted, so each range gets a share of the limit.
     long share =
         Math.ceilDiv((long) UNEVENNESS * maxCandidates(), Math.max(UNEVENNESS, needs.size()));
-    var work =
-        SeekWork.newBuilder()
-            .setSource(source)
-            .setMaxRangeCandidates((int) share);
+    var work = SeekWork.newBuilder().setSource(source).setMaxRangeCandidates((int) share);
     return RangeWork.of(ShardRequest.newBuilder().setSeek(work), needs, seekNanos);
   }
 

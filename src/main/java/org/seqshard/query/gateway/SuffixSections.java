@@ -53,10 +53,7 @@ final class SuffixSections {
                       SuffixRuns.entriesIn(index.bytes()));
                 })
             .toList();
-    return new Scope(
-        track,
-        parts,
-        parts.stream().mapToLong(p -> p.entries * p.stride).sum());
+    return new Scope(track, parts, parts.stream().mapToLong(p -> p.entries * p.stride).sum());
   }
 
   Scope whole() {

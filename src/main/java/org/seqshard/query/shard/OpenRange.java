@@ -1,15 +1,15 @@
 package org.seqshard.query.shard;
-import org.seqshard.query.shard.FileUse.Part;
-import java.util.function.Consumer;
 
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.SuffixRange;
+import org.seqshard.query.shard.FileUse.Part;
 
 /** One set of a range's files, ready to read. Thread-safe. */
 final class OpenRange {

@@ -1,9 +1,9 @@
 package org.seqshard.query.shard;
-import java.io.Closeable;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.stub.StreamObserver;
+import java.io.Closeable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

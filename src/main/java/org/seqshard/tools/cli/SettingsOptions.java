@@ -3,7 +3,6 @@ package org.seqshard.tools.cli;
 import java.util.List;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.index.suffix.Sections;
 import org.seqshard.wire.Settings;
 import picocli.CommandLine.Option;
 
@@ -42,8 +41,8 @@ final class SettingsOptions {
   @Option(
       names = "--deep-at",
       paramLabel = "N",
-      description = "Index by differences once N samples share the text (${DEFAULT-VALUE}).")
-  private int deepAt = Sections.USUAL_DEEP_AT;
+      description = "Index by differences once N samples share the text (0: by its size).")
+  private int deepAt;
 
   Settings settings() {
     require("--copies", copies, 1, 2);
@@ -51,7 +50,7 @@ final class SettingsOptions {
     require("--bin-radius", binRadius, 32, 1 << 17);
     require("--halo", halo, 0, 1 << 20);
     require("--stride", stride, 1, 6);
-    require("--deep-at", deepAt, 1, Integer.MAX_VALUE);
+    require("--deep-at", deepAt, 0, Integer.MAX_VALUE);
     return Settings.newBuilder()
         .setMinCopies(copies)
         .setRangeBytes(rangeBytes)

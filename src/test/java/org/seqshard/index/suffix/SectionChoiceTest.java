@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.wire.Coverage;
 import org.seqshard.wire.Section;
 import org.seqshard.wire.Settings;
@@ -53,6 +55,17 @@ class SectionChoiceTest {
 
     assertEquals(
         "[all, all in e, all in d, all in c, all in b]", names(choose(List.of(), 2, tracks)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 999, false", "50, 1000, true", "3000, 99, false", "3000, 100, true"})
+  void largeGenomesTurnDeepSooner(long megabases, int samples, boolean deep) {
+    long bases = megabases * 1_000_000;
+    Coverage coverage = Coverage.newBuilder().setDictionary(bases).build();
+    Settings usual = Settings.newBuilder().setRangeBytes(256 << 20).build();
+
+    assertEquals(
+        deep, Sections.areDeep(Sections.choose(List.of(), coverage, samples * bases, usual)));
   }
 
   @Test
