@@ -83,6 +83,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   }
 
   /** From now on, keeps the files that are read most within so much of the system's cache. */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   public Closeable keepWarm(long cacheBytes) {
     return Thread.ofPlatform()
             .daemon()

@@ -79,7 +79,7 @@ final class WarmFiles implements Runnable {
     List<FileUse> chosen = new ArrayList<>();
     long left = room;
     for (FileUse use : ranked) {
-      if (use.bytes() <= Math.min(left, use.pages() * BYTES_A_FAULT)) {
+      if (use.bytes() <= Math.min(left, (long) (use.pages() * BYTES_A_FAULT))) {
         chosen.add(use);
         left -= use.bytes();
       }
