@@ -17,10 +17,9 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmFiles implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmFiles.class);
-  private static final Duration LEAST_PAUSE = Duration.ofSeconds(10);
 
-  /** Bounds the rounds' share of the disk, should the files not stay in memory after all. */
-  private static final int PAUSE_TO_ROUND = 5;
+  /** Some kernels drop every page that has lain unused for a minute. */
+  private static final Duration PAUSE = Duration.ofSeconds(10);
 
   /** The rest is left to loads, merges and other queries. */
   private static final double CACHE_SHARE = 0.75;
@@ -45,22 +44,21 @@ final class WarmFiles implements Runnable {
   @Override
   public void run() {
     try {
-      for (Duration took = Duration.ZERO; ; took = round()) {
-        Thread.sleep(Math.max(LEAST_PAUSE.toMillis(), PAUSE_TO_ROUND * took.toMillis()));
+      while (true) {
+        Thread.sleep(PAUSE);
+        round();
       }
     } catch (InterruptedException _) {
       // The node is closing.
     }
   }
 
-  private Duration round() {
-    long start = System.nanoTime();
+  private void round() {
     try {
       choose().forEach(FileUse::load);
     } catch (RuntimeException | InternalError e) {
       LOG.debug("A file in use cannot be read. The next query of it will have it replaced.", e);
     }
-    return Duration.ofNanos(System.nanoTime() - start);
   }
 
   /** Of the files read since the last round, those that fit and have most reads for their size. */
