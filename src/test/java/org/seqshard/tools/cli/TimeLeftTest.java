@@ -18,4 +18,17 @@ class TimeLeftTest {
         Optional.of(Duration.ofSeconds(250)),
         timeLeft.estimate(150 * second, 100 * second, 600 * second));
   }
+
+  @Test
+  void burstsAndFilesThatAreReadAgainMoveItLittle() {
+    var timeLeft = new TimeLeft();
+    for (long at = 0; at < 900; at += 10) {
+      // A byte a second on average, in bursts 50 s apart, with a setback in each lull.
+      long done = at / 50 * 50 - (at % 50 == 30 ? 10 : 0);
+      Optional<Duration> left = timeLeft.estimate(Duration.ofSeconds(at).toNanos(), done, 1000);
+      if (at >= 400) {
+        assertEquals(1000 - at, left.orElseThrow().toSeconds(), 0.3 * (1000 - at) + 50);
+      }
+    }
+  }
 }
