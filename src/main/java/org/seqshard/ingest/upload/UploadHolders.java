@@ -3,6 +3,8 @@ package org.seqshard.ingest.upload;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -19,6 +21,7 @@ import org.seqshard.wire.UploadList;
 /** Asks after uploads at the nodes that hold them. */
 public final class UploadHolders {
   private static final int DEADLINE_SECONDS = 15;
+  private static final Duration DISCARD_AWAITED_FOR = Duration.ofSeconds(2);
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -39,10 +42,14 @@ public final class UploadHolders {
     }
   }
 
-  /** Those that are out of reach are left to expire. */
+  /** Does not wait long for a slow node. Those that are out of reach are left to expire. */
   public void discard(List<Upload> uploads) {
-    var _ = ask(uploads, Upload::getNode, IngestBlockingStub::discardUploads);
-    var _ = ask(uploads, Upload::getSecondNode, IngestBlockingStub::discardUploads);
+    Runnable inTurn =
+        () -> {
+          var _ = ask(uploads, Upload::getNode, IngestBlockingStub::discardUploads);
+          var _ = ask(uploads, Upload::getSecondNode, IngestBlockingStub::discardUploads);
+        };
+    Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(inTurn), DISCARD_AWAITED_FOR);
   }
 
   /** The uploads in the nodes' answers, and those of nodes that gave none. */

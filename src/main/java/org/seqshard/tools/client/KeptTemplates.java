@@ -4,9 +4,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -14,21 +16,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.index.spill.Spill;
 
 /** Finds a template that nodes have kept from an earlier load, and fetches it from all of them. */
 final class KeptTemplates {
-  /** A node that takes longer is left out. */
-  private static final int LIST_SECONDS = 5;
+  private static final Duration LONGEST_LISTING = Duration.ofSeconds(10);
+
+  /** Once half the nodes have answered, the rest get as long again and this much more. */
+  private static final Duration GRACE = Duration.ofMillis(500);
 
   private static final int PIECE_BYTES = 2 << 20;
 
@@ -45,25 +48,39 @@ final class KeptTemplates {
   }
 
   /** Of those whose size suits a FASTA file of this size, plain or gzipped, the commonest. */
-  Optional<Offer> offerFor(long fileBytes) throws InterruptedException {
-    List<Callable<List<Map.Entry<KeptTemplate, URI>>>> questions =
-        client.everyNode().stream()
-            .<Callable<List<Map.Entry<KeptTemplate, URI>>>>map(node -> () -> keptOn(node))
-            .toList();
-    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      return threads.invokeAll(questions, LIST_SECONDS, TimeUnit.SECONDS).stream()
+  Optional<Offer> offerFor(long fileBytes) {
+    return askEveryNode().stream()
+        .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toList())))
+        .entrySet()
+        .stream()
+        .map(found -> new Offer(found.getKey(), found.getValue()))
+        .filter(offer -> offer.kept.bytes() > fileBytes / 10 && offer.kept.bytes() < 2 * fileBytes)
+        .max(
+            Comparator.<Offer>comparingLong(offer -> offer.kept.purged())
+                .thenComparingInt(offer -> offer.holders.size())
+                .thenComparing(offer -> offer.kept.template()));
+  }
+
+  /** Leaves out the nodes that fail or are late. */
+  private List<Map.Entry<KeptTemplate, URI>> askEveryNode() {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      var watch = Stopwatch.createStarted();
+      var answers =
+          client.everyNode().stream().map(node -> threads.submit(() -> keptOn(node))).toList();
+      if (Patience.await(
+          LONGEST_LISTING,
+          () -> 2 * answers.stream().filter(Future::isDone).count() > answers.size())) {
+        var _ =
+            Patience.await(
+                watch.elapsed().plus(GRACE), () -> answers.stream().allMatch(Future::isDone));
+      }
+      return answers.stream()
           .filter(answer -> answer.state() == Future.State.SUCCESS)
           .flatMap(answer -> answer.resultNow().stream())
-          .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toList())))
-          .entrySet()
-          .stream()
-          .map(found -> new Offer(found.getKey(), found.getValue()))
-          .filter(
-              offer -> offer.kept.bytes() > fileBytes / 10 && offer.kept.bytes() < 2 * fileBytes)
-          .max(
-              Comparator.<Offer>comparingLong(offer -> offer.kept.purged())
-                  .thenComparingInt(offer -> offer.holders.size())
-                  .thenComparing(offer -> offer.kept.template()));
+          .toList();
+    } finally {
+      threads.shutdownNow();
     }
   }
 
