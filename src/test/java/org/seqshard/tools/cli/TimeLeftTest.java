@@ -1,6 +1,7 @@
 package org.seqshard.tools.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.Optional;
@@ -27,7 +28,8 @@ class TimeLeftTest {
       long done = at / 50 * 50 - (at % 50 == 30 ? 10 : 0);
       Optional<Duration> left = timeLeft.estimate(Duration.ofSeconds(at).toNanos(), done, 1000);
       if (at >= 400) {
-        assertEquals(1000 - at, left.orElseThrow().toSeconds(), 0.3 * (1000 - at) + 50);
+        long off = Math.abs(1000 - at - left.orElseThrow().toSeconds());
+        assertTrue(off < (1000 - at) / 3 + 50, "off by " + off);
       }
     }
   }
