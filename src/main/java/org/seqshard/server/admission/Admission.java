@@ -42,7 +42,6 @@ public final class Admission {
   public static final int COLD_QUERIES = 3_000;
 
   private final List<Lane> lanes;
-  private final HeavyShare heavyShare;
   private final IntSupplier nodes;
   private final LongSupplier clock;
   private final AtomicLong lastId = new AtomicLong();
@@ -59,18 +58,13 @@ public final class Admission {
    * For a node of so many cores, in a cluster of so many nodes. See {@link Carriers#areCrowded}.
    */
   public Admission(int cores, IntSupplier nodes, BooleanSupplier crowded, LongSupplier nanoClock) {
-    this(cores, nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
+    this(nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
   }
 
-  Admission(
-      int cores,
-      IntSupplier nodes,
-      LongSupplier nanoClock,
-      Function<LongSupplier, List<Lane>> lanes) {
+  Admission(IntSupplier nodes, LongSupplier nanoClock, Function<LongSupplier, List<Lane>> lanes) {
     this.nodes = nodes;
     this.clock = nanoClock;
     this.lanes = lanes.apply(lastId::get);
-    this.heavyShare = new HeavyShare(cores, nanoClock.getAsLong());
   }
 
   private static List<Lane> lanes(
@@ -137,10 +131,6 @@ public final class Admission {
       case COSTLY -> lanes.get(1);
       case HEAVY -> lanes.getLast();
     };
-  }
-
-  HeavyShare heavyShare() {
-    return heavyShare;
   }
 
   long nanos() {
