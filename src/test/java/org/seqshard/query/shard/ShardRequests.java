@@ -105,7 +105,7 @@ final class ShardRequests {
                 if (answer.getReply().getSpentNanos() > 0) {
                   return;
                 }
-                answers.add(answer.toBuilder().clearBusyNanos().build());
+                answers.add(answer.toBuilder().clearBusyNanos().clearHeldNanos().build());
                 if (answer.getEnd()) {
                   ended.complete(answers);
                 } else {
