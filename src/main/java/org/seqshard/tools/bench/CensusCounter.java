@@ -21,6 +21,7 @@ import org.seqshard.tools.bench.Question.Hits;
  */
 final class CensusCounter implements FastaSink {
   private static final int LONGEST_PIECE = 8;
+  private static final int WORDS_AT_ONCE = 2048;
   private static final long LOW_BITS = 0x5555555555555555L;
   private static final String BASES = "ACGT";
 
@@ -28,6 +29,7 @@ final class CensusCounter implements FastaSink {
   private final int mismatches;
   private final int pieceBits;
   private final int pieceMask;
+  private final HalfFilter filter;
 
   /** For each piece and its letters, where its motifs start in the next two arrays. */
   private final int[] starts;
@@ -45,6 +47,8 @@ final class CensusCounter implements FastaSink {
   private long position;
   private long word;
   private long cleanFrom;
+  private final long[] waiting = new long[WORDS_AT_ONCE];
+  private int waitingWords;
 
   private CensusCounter(List<Hits> questions, List<Region> track) {
     Hits first = questions.getFirst();
@@ -65,6 +69,7 @@ final class CensusCounter implements FastaSink {
         owners.add(question, question);
       }
     }
+    filter = new HalfFilter(strands.toArray(), length, mismatches);
     starts = new int[((mismatches + 1) << pieceBits) + 1];
     words = new long[strands.size() * (mismatches + 1)];
     questionOfWord = new int[words.length];
@@ -143,11 +148,22 @@ final class CensusCounter implements FastaSink {
         farthestEnd = Math.max(farthestEnd, regions.get(nextRegion++).end());
       }
       if (start + length <= farthestEnd && start >= cleanFrom) {
-        countWord(bases);
+        waiting[waitingWords++] = bases;
+        if (waitingWords == waiting.length) {
+          countWaiting();
+        }
       }
     }
     word = bases;
     position += to - from;
+  }
+
+  private void countWaiting() {
+    int kept = filter.keepLikely(waiting, waitingWords);
+    for (int i = 0; i < kept; i++) {
+      countWord(waiting[i]);
+    }
+    waitingWords = 0;
   }
 
   private void countWord(long bases) {
@@ -172,5 +188,7 @@ final class CensusCounter implements FastaSink {
   }
 
   @Override
-  public void endContig() {}
+  public void endContig() {
+    countWaiting();
+  }
 }
