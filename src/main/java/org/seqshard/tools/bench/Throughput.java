@@ -1,6 +1,7 @@
 package org.seqshard.tools.bench;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.HdrHistogram.Histogram;
 import org.seqshard.common.ErrorCode;
 
@@ -21,6 +22,7 @@ final class Throughput {
   private final Histogram answeredMicros = new Histogram(3);
   private final Histogram refusedMicros = new Histogram(3);
   private final Histogram queuedMicros = new Histogram(3);
+  private final LongSummaryStatistics sentMicros = new LongSummaryStatistics();
   private long failed;
   private long unsent;
   private int rate;
@@ -28,6 +30,7 @@ final class Throughput {
   void add(Request request) {
     rate = request.rate();
     queuedMicros.recordValue(request.queuedMicros());
+    sentMicros.accept(request.dueMicros() + request.queuedMicros());
     if (request.error().isEmpty()) {
       answeredMicros.recordValue(request.latencyMicros());
     } else if (request.error().equals(ErrorCode.OVERLOADED.name())) {
@@ -53,10 +56,12 @@ final class Throughput {
         millis(queuedMicros, 99));
   }
 
-  /** A few failures must not be shown as none. */
+  /** Generators that fall behind take longer than planned. A few failures are not shown as none. */
   private long aSecond(long requests) {
-    long all = Math.max(1, queuedMicros.getTotalCount());
-    return Math.max(Long.signum(requests), requests * rate / all);
+    double planned = (double) sentMicros.getCount() / rate;
+    double taken = (double) (sentMicros.getMax() - sentMicros.getMin()) / 1e6;
+    return Math.max(
+        Long.signum(requests), Math.round((double) requests / Math.max(planned, taken)));
   }
 
   private static long millis(Histogram micros, double percentile) {

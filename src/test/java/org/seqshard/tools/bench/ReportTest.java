@@ -28,6 +28,18 @@ class ReportTest {
   }
 
   @Test
+  void generatorThatFallsBehindIsNotCreditedWithThePlannedRate() {
+    var report = new Report(START);
+    for (long n = 0; n <= 1000; n++) {
+      long queued = n * 10_000;
+      report.add(
+          new Request(START + n * 10_000, 100, "fresh/gene", queued, queued, "a:1", 1, 1, 3, ""));
+    }
+
+    assertEquals(List.<Object>of(100, 50L), report.rateRow().subList(0, 2));
+  }
+
+  @Test
   void logsMergeAndFailuresCountAsInfinitelySlow(@TempDir Path folder) throws IOException {
     List<Path> logs = List.of(log(folder.resolve("odd"), 1), log(folder.resolve("even"), 0));
 
@@ -36,7 +48,7 @@ class ReportTest {
 
     Report report = RequestLogs.merge(logs, RequestLogs.faults(List.of(faults)), 10).get(10);
 
-    assertEquals("[10, 9, 1, 0, 0, 1, 1, 1, 0]", report.rateRow().toString());
+    assertEquals("[10, 10, 1, 0, 0, 1, 1, 1, 0]", report.rateRow().toString());
     assertEquals(Map.of("OVERLOADED", 2L), report.errors());
     assertEquals(
         List.of(
