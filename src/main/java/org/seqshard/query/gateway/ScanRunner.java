@@ -38,6 +38,7 @@ final class ScanRunner {
   private static final double REGION_NANOS = 20;
   private static final double LIST_NANOS = 200;
   private static final double ROW_NANOS = 1000;
+  private static final double CALL_NANOS = 600_000;
 
   private final Layout layout;
   private final Dataset dataset;
@@ -104,9 +105,10 @@ final class ScanRunner {
 
   /** The candidates, sorted and distinct, unless there are so many that another way is better. */
   private Optional<long[]> seek(SearchPlan plan) {
-    LongConsumer spent = prepaid(plan.seekNanos());
+    RangeWork errand = plan.seek();
+    LongConsumer spent = prepaid(errand, plan.seekNanos());
     var found = new LongArrayList();
-    try (var scatter = new Scatter(plan.seek(), context)) {
+    try (var scatter = new Scatter(errand, context)) {
       for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
         spent.accept(reply.getSpentNanos());
         CandidateCodec.unpack(reply.getCandidates(), found);
@@ -134,12 +136,12 @@ final class ScanRunner {
 
   private RowSource read(
       Scan scan, Candidates candidates, List<NeededRange> needs, double cpuNanos) {
-    LongConsumer spent = prepaid(cpuNanos);
     boolean combine =
         scan.getMeasuresCount() > 0
             && scan.getOutputsList().stream().allMatch(key -> SMALL_KEYS.contains(key.getField()));
     var work = ScanWork.newBuilder().setScan(scan).setCandidates(candidates).setCombine(combine);
     RangeWork errand = RangeWork.of(ShardRequest.newBuilder().setScan(work), needs, cpuNanos);
+    LongConsumer spent = prepaid(errand, cpuNanos);
     if (errand.streams() && needs.size() > 1) {
       // Once rows have gone to the client, a missing range can only break the transfer.
       Scatter.rollCall(needs.stream().map(NeededRange::route).toList(), context);
@@ -148,9 +150,9 @@ final class ScanRunner {
     return combine ? rows : rows.map(this::charged);
   }
 
-  /** Charges a step's estimate now, and later what the shards report beyond it. */
-  private LongConsumer prepaid(double estimateNanos) {
-    charge.accept(estimateNanos);
+  /** Charges a step's calls and its estimate now, and later what the shards report beyond it. */
+  private LongConsumer prepaid(RangeWork errand, double estimateNanos) {
+    charge.accept(CALL_NANOS * errand.likelyCalls() + estimateNanos);
     var credit = new AtomicDouble(estimateNanos);
     return nanos -> {
       if (credit.addAndGet(-(double) nanos) < 0) {

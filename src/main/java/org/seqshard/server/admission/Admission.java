@@ -41,6 +41,9 @@ public final class Admission {
   /** A node gets several times faster over its first queries. The index's few loops come first. */
   public static final int COLD_QUERIES = 3_000;
 
+  /** In a large cluster a node does little of its queries' work, and all gateways warm it. */
+  private static final int COLD_QUERIES_IN_CLUSTER = 48_000;
+
   private final List<Lane> lanes;
   private final IntSupplier nodes;
   private final LongSupplier clock;
@@ -75,6 +78,8 @@ public final class Admission {
       LongSupplier clock) {
     // A costly query keeps much of the cluster busy, so a few of them do so for all gateways.
     IntSupplier costlyTaken = () -> Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt());
+    IntSupplier cold =
+        () -> Math.min(COLD_QUERIES, Math.ceilDiv(COLD_QUERIES_IN_CLUSTER, nodes.getAsInt()));
     return List.of(
         new Lane(
             LIGHT,
@@ -84,7 +89,7 @@ public final class Admission {
                 crowded,
                 ofMillis(30),
                 () -> 16,
-                () -> asked.getAsLong() > COLD_QUERIES),
+                () -> asked.getAsLong() > cold.getAsInt()),
             clock),
         new Lane(
             COSTLY,
@@ -94,7 +99,7 @@ public final class Admission {
                 () -> false,
                 ofMillis(200),
                 costlyTaken,
-                () -> asked.getAsLong() > COLD_QUERIES / 3),
+                () -> asked.getAsLong() > cold.getAsInt() / 3),
             clock),
         new Lane(HEAVY, Lane.Control.NONE, clock));
   }
