@@ -174,10 +174,13 @@ final class Call {
       heldNanos = answer.getHeldNanos();
       answered = true;
     }
-    events.add(new Replied(this, answer.getReply()));
-    if (answer.getEnd()) {
-      events.add(new Ended(this, null));
+    var replied = new Replied(this, answer.getReply());
+    if (!answer.getEnd()) {
+      events.add(replied);
+      return;
     }
+    ShardReply reply = answer.getReply();
+    events.addEnd(replied, reply.getOverflow() || reply.getRangesCount() < needs.size());
   }
 
   void failed(SeqshardException error) {

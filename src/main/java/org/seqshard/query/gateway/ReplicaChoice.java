@@ -1,6 +1,8 @@
 package org.seqshard.query.gateway;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,22 @@ final class ReplicaChoice {
       }
     }
     return byNode;
+  }
+
+  /**
+   * The one of these nodes that is to sum the counts of all. Every gateway groups the nodes much
+   * alike, so a fixed place in the group would give a few nodes all of that work.
+   */
+  static NodeLink delegate(List<NodeLink> nodes, long now) {
+    List<NodeLink> shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, nodes.getFirst().network().random());
+    return Collections.min(
+        shuffled,
+        Comparator.comparingLong(
+            node ->
+                (node.suspect(now) ? SUSPECT : 0)
+                    + (node.connected() && !node.isOwn() ? 0 : HANDSHAKE_NANOS)
+                    + node.delayNanos(now) / STEP_NANOS * STEP_NANOS));
   }
 
   private static @Nullable NodeLink best(

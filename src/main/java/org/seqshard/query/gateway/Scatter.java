@@ -73,6 +73,7 @@ final class Scatter implements AutoCloseable {
   private final Inbox events = new Inbox();
   private final Stragglers stragglers;
   private final long startNanos;
+  private final int firstCalls;
   private long lookNanos;
   private long neededNanos;
   private int callsMade;
@@ -86,6 +87,7 @@ final class Scatter implements AutoCloseable {
     this.startNanos = clock.nanos();
     errand.needs().forEach(need -> open.put(need.route().range().getId(), need));
     launch(errand.work().getScan().getCombine(), startNanos);
+    this.firstCalls = callsMade;
     UsualDelay usual = context.shared.network().health().usual();
     this.stragglers = new Stragglers(usual, calls.size());
     this.lookNanos = startNanos + Math.min(usual.patienceNanos(), LONGEST_WAIT_NANOS);
@@ -96,6 +98,7 @@ final class Scatter implements AutoCloseable {
     ShardReply reply = poll();
     while (reply == null && !isDone()) {
       Thread waiter = Thread.currentThread();
+      events.sleepThrough(endsToWait());
       events.onEvent(() -> LockSupport.unpark(waiter));
       if (events.isEmpty()) {
         LockSupport.parkNanos(this, waitNanos());
@@ -107,6 +110,13 @@ final class Scatter implements AutoCloseable {
       reply = poll();
     }
     return reply;
+  }
+
+  /** While no range is asked twice, only the last answer and the one that sets the pace matter. */
+  private int endsToWait() {
+    return errand.streams() || callsMade > firstCalls
+        ? 1
+        : Math.min(calls.size(), stragglers.endsToPace());
   }
 
   /**
@@ -310,7 +320,8 @@ final class Scatter implements AutoCloseable {
     if (mayDelegate && byNode.size() > context.maxFanOut) {
       for (var group : Lists.partition(byNode, (int) Math.ceil(Math.sqrt(byNode.size())))) {
         List<NeededRange> needs = group.stream().flatMap(node -> node.getValue().stream()).toList();
-        start(new Call(group.getFirst().getKey(), needs, true, events, now));
+        var nodes = group.stream().map(Map.Entry::getKey).toList();
+        start(new Call(ReplicaChoice.delegate(nodes, now), needs, true, events, now));
       }
       return;
     }

@@ -42,6 +42,11 @@ final class Stragglers {
     return true;
   }
 
+  /** How many more calls must end to set the pace; Integer.MAX_VALUE once it is set. */
+  int endsToPace() {
+    return paceNanos >= 0 ? Integer.MAX_VALUE : Math.ceilDiv(3 * calls, 4) - ended;
+  }
+
   /** The age at which the call is worth a hedge; Long.MAX_VALUE if nothing says so yet. */
   long hedgeNanos(Call call) {
     if (paceNanos >= 0 && (isWide() || call.isLong())) {

@@ -54,6 +54,19 @@ class ReplicaChoiceTest {
   }
 
   @Test
+  void sumsAreDelegatedToAllOfAGroupButItsSlowNodes() {
+    List<NodeLink> group = replicas.subList(0, 12);
+    group.getFirst().delayed(MILLISECONDS.toNanos(100), now);
+
+    Set<NodeLink> delegates = new HashSet<>();
+    for (int step = 0; step < 200; step++) {
+      delegates.add(ReplicaChoice.delegate(group, now));
+    }
+
+    assertEquals(Set.copyOf(group.subList(1, 12)), delegates);
+  }
+
+  @Test
   void anyReplicaServesWhenThoseBeforeItAreDown() {
     List<NodeLink> mostlyDown = new ArrayList<>(connected(links(false, 10, false)));
     mostlyDown.add(replicas.getLast());
