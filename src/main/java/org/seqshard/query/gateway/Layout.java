@@ -3,10 +3,12 @@ package org.seqshard.query.gateway;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,10 @@ final class Layout {
   private final Index bins;
   private final Map<Section, Index> suffixes = new LinkedHashMap<>();
   private final Map<Integer, Route> byId;
+
+  /** Each range as it last was otherwise, since nodes learn of a change at different moments. */
+  private final Map<Integer, Route> replaced = new HashMap<>();
+
   private final SuffixSections sections;
 
   /** Takes over the routes of the ranges that an earlier layout has too. */
@@ -57,8 +63,9 @@ final class Layout {
       CatalogState state, Function<List<String>, List<NodeLink>> links, @Nullable Layout earlier) {
     Function<Range, Route> route =
         range -> {
-          Route known = earlier == null ? null : earlier.route(range.getId());
-          return known != null && known.range().equals(range)
+          Route known =
+              earlier == null ? null : earlier.route(range.getId(), r -> r.range().equals(range));
+          return known != null
               ? known
               : new Route(range, fileSet(range), links.apply(range.getReplicasList()));
         };
@@ -69,6 +76,10 @@ final class Layout {
         .forEach(
             (section, its) -> suffixes.put(section, new Index(its.stream().map(route).toList())));
     this.byId = routes().collect(Collectors.toMap(r -> r.range().getId(), r -> r));
+    if (earlier != null) {
+      byId.forEach(
+          (id, now) -> replaced.compute(id, (_, _) -> earlier.route(id, r -> !r.equals(now))));
+    }
     this.sections = new SuffixSections(suffixes, bins, state.settings().getStride());
   }
 
@@ -96,7 +107,13 @@ final class Layout {
         bins.routes.stream(), suffixes.values().stream().flatMap(index -> index.routes.stream()));
   }
 
-  @Nullable Route route(int rangeId) {
-    return byId.get(rangeId);
+  /** The range's route, or else the one that it replaced, whichever fits. */
+  @Nullable Route route(int rangeId, Predicate<Route> fits) {
+    Route route = byId.get(rangeId);
+    if (route != null && !fits.test(route)) {
+      route = replaced.get(rangeId);
+      return route != null && fits.test(route) ? route : null;
+    }
+    return route;
   }
 }

@@ -44,8 +44,8 @@ final class PartialSumService extends PartialSumGrpc.PartialSumImplBase {
     Layout layout = gateway.currentLayout();
     List<NeededRange> needs = new ArrayList<>();
     for (RangeRead read : request.getRangesList()) {
-      Route route = layout.route(read.getRange());
-      if (route != null && route.whole().getFileSet() == read.getFileSet()) {
+      Route route = layout.route(read.getRange(), r -> r.whole().getFileSet() == read.getFileSet());
+      if (route != null) {
         needs.add(new NeededRange(route, read));
       }
     }

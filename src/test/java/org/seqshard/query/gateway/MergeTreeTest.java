@@ -1,6 +1,7 @@
 package org.seqshard.query.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,25 @@ class MergeTreeTest {
             search.name());
       }
       assertTrue(methods.contains("Gather"), methods.toString());
+    }
+  }
+
+  @Test
+  void delegateStillKnowsTheFilesThatALoadHasJustReplaced() {
+    var cohort = new Cohort(CohortSpec.related(1, 30_000));
+    try (var cluster = new LoadCluster(folder, 2, LoadCluster.SETTINGS)) {
+      var _ = cluster.load(cohort.samples(0, 2));
+      var before = new Layout(cluster.catalog.state(), _ -> List.of(), null);
+      var _ = cluster.load(cohort.samples(2, 4));
+      var after = new Layout(cluster.catalog.state(), _ -> List.of(), before);
+      var later = new Layout(cluster.catalog.state(), _ -> List.of(), after);
+
+      assertNotEquals(before.bins().routes(), later.bins().routes());
+      for (Layout layout : List.of(before, after)) {
+        for (Route route : layout.bins().routes()) {
+          assertEquals(route, later.route(route.range().getId(), route::equals));
+        }
+      }
     }
   }
 
