@@ -90,10 +90,10 @@ public final class StoredFile {
     }
   }
 
-  /** Brings a stretch into the system's cache, where it then counts as just used. */
+  /** Brings a stretch into the system's cache, and touches it through this mapping. */
   public void load(long from, long to) {
     for (long at = from; at < to; at += LOAD_BYTES) {
-      source.whole.asSlice(HEADER_BYTES + at, Math.min(LOAD_BYTES, to - at)).load();
+      mapping.asSlice(HEADER_BYTES + at, Math.min(LOAD_BYTES, to - at)).load();
     }
   }
 

@@ -20,6 +20,11 @@ record FileUse(StoredFile file, Part part, double pages) {
     return new FileUse(file, part, pages + morePages);
   }
 
+  /** Linux counts a page as used only through the mapping that reads ahead. */
+  FileUse counting() {
+    return new FileUse(file.readingAhead(), part, pages);
+  }
+
   long bytes() {
     return switch (part) {
       case ALL -> file.size();

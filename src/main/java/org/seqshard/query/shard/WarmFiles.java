@@ -1,4 +1,6 @@
 package org.seqshard.query.shard;
+import java.util.Set;
+import java.util.HashSet;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class WarmFiles implements Runnable {
   private final long room;
   private final Supplier<List<FileUse>> newUses;
   private final Map<String, Double> pagesByName = new HashMap<>();
+  private Set<String> keptBefore = Set.of();
 
   /** The supplier gives the uses since it was last asked. */
   WarmFiles(long cacheBytes, Supplier<List<FileUse>> newUses) {
@@ -55,7 +58,16 @@ final class WarmFiles implements Runnable {
 
   private void round() {
     try {
-      choose().forEach(FileUse::load);
+      Set<String> kept = new HashSet<>();
+      for (FileUse use : choose()) {
+        use.counting().load();
+        if (!keptBefore.contains(use.name())) {
+          // The queries' own mapping would else take a fault for every 16 pages.
+          use.load();
+        }
+        kept.add(use.name());
+      }
+      keptBefore = kept;
     } catch (RuntimeException | InternalError e) {
       LOG.debug("A file in use cannot be read. The next query of it will have it replaced.", e);
     }
