@@ -37,7 +37,7 @@ final class BucketReads {
   BucketReads(
       Run run,
       int lookups,
-      @Nullable EditedBases edited,
+      @Nullable NearMisses doubted,
       Cancellation cancellation,
       LongConsumer sink) {
     this.run = run;
@@ -45,7 +45,7 @@ final class BucketReads {
     this.cancellation = cancellation;
     int batchReads = Math.min(MAX_BATCH_READS, USUAL_READS_A_LOOKUP * lookups);
     int batchLines = USUAL_LINES_A_READ * batchReads;
-    this.passes = new Passes(run, batchReads / READS_FOR_A_PASS, edited, sink);
+    this.passes = new Passes(run, batchReads / READS_FOR_A_PASS, doubted, sink);
     this.matchers = new SeedMatcher[batchReads];
     this.mismatches = new int[batchReads];
     this.firstBucket = new int[batchReads];

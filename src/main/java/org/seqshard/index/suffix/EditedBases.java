@@ -1,4 +1,5 @@
 package org.seqshard.index.suffix;
+import org.seqshard.index.dna.Probe;
 
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
@@ -11,9 +12,9 @@ import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.TextIndex;
 
 /**
- * The bases of a bin range's dictionaries at which an edit may mend a <i>near miss</i>: a window
- * with one mismatch too many. Families share one ring of bits, so it errs only by naming too many.
- * Immutable.
+ * The letters that edits put at each base of a bin range's dictionaries, and which may so mend a
+ * <i>near miss</i>: a window with one mismatch too many. A base has a bit for each letter. All
+ * share one ring of bits, so it errs only by naming too many. Immutable.
  */
 final class EditedBases {
   /** 8 MB. */
@@ -22,7 +23,7 @@ final class EditedBases {
   /** Scatters the families' first bits. */
   private static final int SPREAD = 0x9E37_79B9;
 
-  /** A power of two of them, each with its first base in the top bit. */
+  /** A power of two of them. */
   private final long[] words;
 
   EditedBases(TextIndex text, long bases, Cancellation cancellation) {
@@ -41,7 +42,7 @@ final class EditedBases {
     for (int i = 0; i < edits.size(); i++) {
       long entry = edits.entry(i);
       if (EditTable.isSubstitution(entry)) {
-        set(key, edits.offset(entry));
+        set(key, edits.offset(entry), (int) (edits.edit(entry).letters() >>> (Long.SIZE - 2)));
       } else {
         addEnds(key, dictionary, edits.edit(entry));
       }
@@ -62,24 +63,47 @@ final class EditedBases {
 
   private boolean addIfNearPlain(int key, Dictionary dictionary, Edit edit, int start) {
     long plain = dictionary.window(start);
-    long difference = edit.window(start, plain, dictionary) ^ plain;
+    long window = edit.window(start, plain, dictionary);
+    long difference = window ^ plain;
     int bases = Long.bitCount((difference | difference >>> 1) & Bases.LOW_BITS);
     if (bases == 1) {
-      set(key, start + Long.numberOfLeadingZeros(difference) / 2);
+      int place = Long.numberOfLeadingZeros(difference) / 2;
+      set(key, start + place, (int) (window >>> (Long.SIZE - 2 - 2 * place)) & 3);
     }
     return bases <= 1;
   }
 
-  private void set(int key, int offset) {
-    int bit = key * SPREAD + offset;
-    words[word(bit)] |= Long.MIN_VALUE >>> bit;
+  private void set(int key, int offset, int letter) {
+    int bit = firstBit(key, offset) + letter;
+    words[word(bit)] |= 1L << bit;
   }
 
-  /** Takes places in the window at an offset, each as the low bit of its base. */
-  boolean hasAny(int key, int offset, long places) {
-    int bit = key * SPREAD + offset;
-    long edited = words[word(bit)] << bit | words[word(bit + Long.SIZE)] >>> 1 >>> ~bit;
-    return (Long.compress(places, Bases.LOW_BITS) & edited >>> Bases.WINDOW) != 0;
+  /** Loads the bits of some candidates into the cache, all at once. Keep the result. */
+  long touch(long[] candidates, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += words[word(firstBit(Candidate.key(candidates[i]), Candidate.offset(candidates[i])))];
+    }
+    return sum;
+  }
+
+  /**
+   * Whether some edit has a letter that the probe wants at one of some places.
+   *
+   * @param places in the window at the offset, each as the low bit of its base
+   */
+  boolean mends(int key, int offset, Probe probe, long places) {
+    int wanted = 0;
+    for (long rest = places; rest != 0; rest &= rest - 1) {
+      int place = Bases.WINDOW - 1 - Long.numberOfTrailingZeros(rest) / 2;
+      int bit = firstBit(key, offset + place);
+      wanted |= (int) (words[word(bit)] >>> bit) & probe.set(place);
+    }
+    return wanted != 0;
+  }
+
+  private static int firstBit(int key, int offset) {
+    return 4 * (key * SPREAD + offset);
   }
 
   private int word(int bit) {

@@ -1,4 +1,5 @@
 package org.seqshard.index.suffix;
+import java.util.concurrent.atomic.AtomicLong;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -42,6 +43,7 @@ public final class LocalSuffixes {
 
   private final List<Runs> byText = new ArrayList<>();
   private final List<StoredFile> textFiles;
+  private final AtomicLong chanceSoFar = new AtomicLong();
 
   /** Takes all of a bin range's files. */
   public LocalSuffixes(List<StoredFile> files) {
@@ -58,13 +60,12 @@ public final class LocalSuffixes {
     }
   }
 
-  /** Whether a seek that finds so many by chance drops the near misses that no edit can mend. */
-  public static boolean dropsNearMisses(SeekTarget target, double chanceCandidates) {
-    return target.slack() > 0 && chanceCandidates * DENSE_ENTRIES > target.entries();
-  }
-
-  /** The ascending candidates, unless the range must be scanned. Every replica decides alike. */
-  public Optional<long[]> seek(List<Pattern> patterns, Cancellation cancellation) {
+  /**
+   * The ascending candidates, unless the range must be scanned.
+   *
+   * @param alike whether every replica must give the same, since the order of rows depends on it
+   */
+  public Optional<long[]> seek(List<Pattern> patterns, boolean alike, Cancellation cancellation) {
     var found = new Found(MAX_CANDIDATES);
     for (Runs runs : byText) {
       var lookups = new LongArrayList();
@@ -78,16 +79,30 @@ public final class LocalSuffixes {
         plan.get().lookups(probe, i, lookups::add);
         chanceCandidates += plan.get().candidates();
       }
-      EditedBases edited =
-          dropsNearMisses(runs.target, chanceCandidates) ? edited(runs.target, cancellation) : null;
+      NearMisses doubted =
+          dropsNearMisses(runs.target, chanceCandidates, alike)
+              ? new NearMisses(edited(runs.target, cancellation), found)
+              : null;
       try {
         runs.range.seek(
-            lookups.toArray(), i -> patterns.get(i).probe(), edited, cancellation, found);
+            lookups.toArray(), i -> patterns.get(i).probe(), doubted, cancellation, found);
+        if (doubted != null) {
+          doubted.flush();
+        }
       } catch (Found.Overflow tooMany) {
         return Optional.empty();
       }
     }
     return byText.isEmpty() ? Optional.empty() : Optional.of(found.distinct());
+  }
+
+  /** Sparse seeks do once they have together found as many by chance as a dense one. */
+  private boolean dropsNearMisses(SeekTarget target, double chanceCandidates, boolean alike) {
+    if (target.slack() == 0 || chanceCandidates < 1) {
+      return false;
+    }
+    long ofAll = chanceSoFar.addAndGet((long) chanceCandidates);
+    return (alike ? (long) chanceCandidates : ofAll) * DENSE_ENTRIES > target.entries();
   }
 
   private EditedBases edited(SeekTarget plain, Cancellation cancellation) {

@@ -14,7 +14,7 @@ final class Passes {
   private final Run run;
   private final RunRows rows;
   private final Lines sieves;
-  private final @Nullable EditedBases edited;
+  private final @Nullable NearMisses doubted;
   private final LongConsumer sink;
   private final SeedMatcher[] matchers;
   private final int[] mismatches;
@@ -25,14 +25,14 @@ final class Passes {
   private final long[] lineAt;
   private int size;
 
-  /** With edited bases to ask: {@link EntryTest#nearMiss} of each entry of the current line. */
+  /** If those are doubted: {@link EntryTest#nearMiss} of each entry of the current line. */
   private final long[] nearMisses = new long[LINE_ENTRIES];
 
-  Passes(Run run, int batch, @Nullable EditedBases edited, LongConsumer sink) {
+  Passes(Run run, int batch, @Nullable NearMisses doubted, LongConsumer sink) {
     this.run = run;
     this.rows = new RunRows(run);
     this.sieves = run.lines();
-    this.edited = edited;
+    this.doubted = doubted;
     this.sink = sink;
     this.matchers = new SeedMatcher[batch];
     this.mismatches = new int[batch];
@@ -99,7 +99,7 @@ final class Passes {
     for (int rest = entries; rest != 0; rest &= rest - 1) {
       int place = Integer.numberOfTrailingZeros(rest);
       accepted |= test.accepts(firstKey | rows.keyTail(place), rows.left(place)) & 1 << place;
-      if (edited != null) {
+      if (doubted != null) {
         nearMisses[place] = test.nearMiss(firstKey | rows.keyTail(place), rows.left(place));
       }
     }
@@ -111,14 +111,16 @@ final class Passes {
       int place = Integer.numberOfTrailingZeros(entries);
       long pointer = rows.pointer(place);
       int offset = Entry.offset(pointer) - matcher.seed.start();
-      if (offset >= 0 && mayMatch(Entry.family(pointer), offset, nearMisses[place])) {
-        sink.accept(Candidate.of(Entry.family(pointer), offset, Lookup.pattern(matcher.lookup)));
+      if (offset < 0) {
+        continue;
+      }
+      long candidate = Candidate.of(Entry.family(pointer), offset, Lookup.pattern(matcher.lookup));
+      if (doubted != null && nearMisses[place] != 0) {
+        doubted.add(candidate, matcher.probe, nearMisses[place]);
+      } else {
+        sink.accept(candidate);
       }
     }
-  }
-
-  private boolean mayMatch(int key, int offset, long nearMiss) {
-    return edited == null || nearMiss == 0 || edited.hasAny(key, offset, nearMiss);
   }
 
   /** The row of the first of some entries of a queued line. */

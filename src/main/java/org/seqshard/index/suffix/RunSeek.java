@@ -21,12 +21,12 @@ final class RunSeek {
   RunSeek(
       Run run,
       int lookups,
-      @Nullable EditedBases edited,
+      @Nullable NearMisses doubted,
       Cancellation cancellation,
       LongConsumer sink) {
     this.layout = run.layout();
     this.sweep = new Sweep(run);
-    this.reads = new BucketReads(run, lookups, edited, cancellation, sink);
+    this.reads = new BucketReads(run, lookups, doubted, cancellation, sink);
     this.plain = new long[Math.min(WAVE_LOOKUPS, lookups)];
   }
 

@@ -19,7 +19,7 @@ final class SeedMatcher {
   /** The seed's bases that choose a bucket. */
   final int bucketBases;
 
-  private final Probe probe;
+  final Probe probe;
   private @Nullable EntryTest entryTest;
 
   /**

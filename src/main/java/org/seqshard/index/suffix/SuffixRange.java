@@ -35,11 +35,11 @@ public final class SuffixRange {
     seek(lookups, probes, null, cancellation, sink);
   }
 
-  /** The same, but for the near misses that none of the edited bases can mend. */
+  /** The same, but near misses go to their own sink, if there is one. */
   void seek(
       long[] lookups,
       IntFunction<Probe> probes,
-      @Nullable EditedBases edited,
+      @Nullable NearMisses doubted,
       Cancellation cancellation,
       LongConsumer sink) {
     // In key order, look-ups that share pages follow one another.
@@ -49,7 +49,7 @@ public final class SuffixRange {
     Arrays.setAll(probeOfLookup, i -> probes.apply(Lookup.pattern(sorted[i])));
     for (int i = 0; i < files.size(); i++) {
       var run = new Run(files.get(i), layouts.get(i));
-      new RunSeek(run, sorted.length, edited, cancellation, sink).seek(sorted, probeOfLookup);
+      new RunSeek(run, sorted.length, doubted, cancellation, sink).seek(sorted, probeOfLookup);
     }
   }
 }

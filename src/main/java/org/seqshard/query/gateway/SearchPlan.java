@@ -9,7 +9,6 @@ import java.util.stream.Stream;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MarksUse;
-import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.Lookup;
 import org.seqshard.index.suffix.Sections;
 import org.seqshard.index.suffix.SeedPlan;
@@ -31,6 +30,9 @@ final class SearchPlan {
   /** A scan's time for one pattern and one base of text. */
   private static final double SCAN_NANOS = 0.5;
 
+  /** Its time for the edits of one base of a deep cohort's text, whatever the patterns. */
+  private static final double DEEP_EDITS_NANOS = 2;
+
   /** A scan that marks confine to a track costs this share of a whole one, to read the marks. */
   private static final double MARKS_SHARE = 0.02;
 
@@ -42,6 +44,9 @@ final class SearchPlan {
 
   /** The same where it is found in its own bin range. */
   private static final double LOCAL_CANDIDATE_NANOS = 100;
+
+  /** What a near miss costs that is sent to its bin, where a local seek would drop it. */
+  private static final double NEAR_MISS_NANOS = 1000;
 
   /** The calls of a seek, which a scan does without; a scan makes about as many of its own. */
   private static final double CALLS_NANOS = 1e6;
@@ -93,7 +98,8 @@ final class SearchPlan {
       share = Math.min(share, READ_FOR_COVERED * dataset.track(track).mostCovered());
     }
     double bases = Math.min(1, MARKS_SHARE + share) * sections.whole().bases();
-    this.scanNanos = CALLS_NANOS + SCAN_NANOS * bases * patterns.size();
+    double editsNanos = sections.localRuns() > 0 ? DEEP_EDITS_NANOS : 0;
+    this.scanNanos = CALLS_NANOS + bases * (editsNanos + SCAN_NANOS * patterns.size());
     double seekLimit =
         switch (search) {
           case AUTO -> scanNanos / patterns.size();
@@ -191,8 +197,7 @@ final class SearchPlan {
   /** Only a bin range knows its edits, and so which of a short motif's near misses to drop. */
   private boolean isBetterLocally() {
     return scope.track().equals(Sections.NO_TRACK)
-        && scope.parts().stream()
-            .anyMatch(part -> LocalSuffixes.dropsNearMisses(part.target(false), chanceCandidates))
+        && localReadsNanos() < NEAR_MISS_NANOS * chanceCandidates
         && seeksLocally();
   }
 

@@ -26,12 +26,14 @@ final class BinScanner {
 
   private final Scan scan;
   private final ScanWork.Candidates source;
+  private final boolean lists;
   private final List<Pattern> patterns;
   private final Cancellation cancellation;
 
   BinScanner(ScanWork work, Cancellation cancellation) {
     this.scan = work.getScan();
     this.source = work.getCandidates();
+    this.lists = !work.getCombine();
     this.patterns = Pattern.of(scan.getLeft().getMatches());
     this.cancellation = cancellation;
   }
@@ -54,7 +56,7 @@ final class BinScanner {
     var candidates = new LongArrayList();
     for (Iterator<Target> rest = targets.iterator(); rest.hasNext(); ) {
       Target target = rest.next();
-      Optional<long[]> found = target.range().localSuffixes().seek(patterns, cancellation);
+      Optional<long[]> found = target.range().localSuffixes().seek(patterns, lists, cancellation);
       if (found.isEmpty()) {
         match(List.of(target), null, sink);
       } else if (found.get().length > 0) {
