@@ -3,6 +3,10 @@ package org.seqshard.index.dna;
 /** IUPAC letters as sets of bases: bit 0 for A, 1 for C, 2 for G and 3 for T. */
 public final class Iupac {
   private static final String LETTER_BY_SET = "-ACMGRSVTWYHKDBN";
+
+  /** Each set's complement, in four bits from the lowest up. */
+  private static final long COMPLEMENTS = 0xF7B3_D591_E6A2_C480L;
+
   private static final byte[] SET_BY_LETTER = new byte['z' + 1];
 
   static {
@@ -31,7 +35,7 @@ public final class Iupac {
   public static byte[] reverseComplement(byte[] sets) {
     byte[] reversed = new byte[sets.length];
     for (int i = 0; i < sets.length; i++) {
-      reversed[sets.length - 1 - i] = (byte) (Integer.reverse(sets[i]) >>> 28);
+      reversed[sets.length - 1 - i] = (byte) (COMPLEMENTS >>> (4 * sets[i]) & 15);
     }
     return reversed;
   }

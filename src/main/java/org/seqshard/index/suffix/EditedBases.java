@@ -1,9 +1,9 @@
 package org.seqshard.index.suffix;
-import org.seqshard.index.dna.Probe;
 
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.dna.Probe;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
 import org.seqshard.index.text.Edit;

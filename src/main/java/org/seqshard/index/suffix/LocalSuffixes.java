@@ -1,5 +1,4 @@
 package org.seqshard.index.suffix;
-import java.util.concurrent.atomic.AtomicLong;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.dna.Probe;

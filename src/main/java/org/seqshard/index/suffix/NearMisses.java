@@ -41,7 +41,8 @@ final class NearMisses {
     touched = edited.touch(candidates, size);
     for (int i = 0; i < size; i++) {
       long candidate = candidates[i];
-      if (edited.mends(Candidate.key(candidate), Candidate.offset(candidate), probes[i], places[i])) {
+      if (edited.mends(
+          Candidate.key(candidate), Candidate.offset(candidate), probes[i], places[i])) {
         sink.accept(candidate);
       }
     }

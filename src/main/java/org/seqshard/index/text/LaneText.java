@@ -1,6 +1,10 @@
 package org.seqshard.index.text;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.seqshard.index.dna.Bases;
 
 /**
  * One bin's text, read window by window where it lies in its block. For a few windows that costs
@@ -33,6 +37,29 @@ public final class LaneText {
         sink.accept(position);
       }
     }
+  }
+
+  /** The forward strand's letters of a stretch of the contig that the bin holds. A gap gives N. */
+  public String letters(long start, long end) {
+    Lanes lanes = block.lanes();
+    boolean flipped = lanes.flipped(lane);
+    byte[] letters = new byte[(int) (end - start)];
+    Arrays.fill(letters, (byte) 'N');
+    long origin = lanes.chromStart(lane, 0, 0);
+    int first = (int) (flipped ? origin - end : start - origin);
+    int[] gaps = lanes.gaps(lane);
+    for (int gap = 0; gap <= gaps.length; gap += 2) {
+      int from = Math.max(first, gap == 0 ? 0 : gaps[gap - 1]);
+      int to = Math.min(first + letters.length, gap < gaps.length ? gaps[gap] : Integer.MAX_VALUE);
+      long window = 0;
+      for (int at = from; at < to; at++) {
+        window = (at - from) % Bases.WINDOW == 0 ? window(at) : window << 2;
+        int base = (int) (window >>> (Long.SIZE - 2));
+        letters[flipped ? letters.length - 1 - (at - first) : at - first] =
+            (byte) Bases.letter(flipped ? 3 - base : base);
+      }
+    }
+    return new String(letters, US_ASCII);
   }
 
   /** The 32 bases at a start, of which those past a gap or the text's end mean nothing. */

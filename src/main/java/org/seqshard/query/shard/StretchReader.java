@@ -5,12 +5,12 @@ import static java.util.stream.Collectors.groupingBy;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -23,9 +23,12 @@ import org.seqshard.common.columns.TextTable;
 import org.seqshard.index.bins.ContigReader;
 import org.seqshard.index.bins.Directory;
 import org.seqshard.index.bins.DirectoryFiles;
-import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
-import org.seqshard.index.dna.BinText;
+import org.seqshard.index.text.Block;
+import org.seqshard.index.text.Dictionary;
+import org.seqshard.index.text.FamilyText;
+import org.seqshard.index.text.LaneText;
+import org.seqshard.index.text.TextIndex;
 import org.seqshard.wire.StretchWork;
 import org.seqshard.wire.Stretches;
 import org.seqshard.wire.Stretches.Item;
@@ -106,43 +109,34 @@ final class StretchReader {
   }
 
   private void read(Target target) {
-    items(target, Item::getKey)
-        .forEach(
-            (key, asked) -> {
-              Map<Integer, List<Item>> bySample =
-                  asked.stream().collect(groupingBy(Item::getSample));
-              var samples = new BitSet();
-              bySample.keySet().forEach(samples::set);
-              target
-                  .range()
-                  .bins(false)
-                  .texts(
-                      key,
-                      samples,
-                      (text, sample) -> read(text, bySample.getOrDefault(sample, List.of())));
-            });
+    TextIndex text = target.range().bins(false).text();
+    new TreeMap<>(items(target, Item::getKey))
+        .forEach((key, asked) -> read(text.family(key), asked));
   }
 
-  private void read(BinText text, List<Item> ofItsSample) {
-    cancellation.check();
+  private void read(FamilyText family, List<Item> asked) {
+    Map<Integer, List<Item>> bySample = asked.stream().collect(groupingBy(Item::getSample));
+    var samples = new BitSet();
+    bySample.keySet().forEach(samples::set);
+    Dictionary dictionary = family.dictionary();
+    for (Block block : family.blocks()) {
+      for (int lane = 0; lane < block.size(); lane++) {
+        if (samples.get(block.sample(lane)) && block.has(lane)) {
+          read(block, dictionary, lane, bySample.getOrDefault(block.sample(lane), List.of()));
+        }
+      }
+    }
+  }
+
+  private void read(Block block, Dictionary dictionary, int lane, List<Item> ofItsSample) {
+    var text = new LaneText(block, dictionary, lane);
+    int ordinal = block.lanes().ordinal(lane);
     for (Item part : ofItsSample) {
-      if (part.getOrdinal() == text.bin().ordinal()) {
-        int from = (int) (part.getStart() - text.bin().textStart());
-        int to = (int) (part.getEnd() - text.bin().textStart());
-        WorkMemory.take(BYTES_A_PART + 3L * (to - from));
-        char[] cut = new char[to - from];
-        for (int at = from; at < to; at++) {
-          cut[at - from] = Bases.letter(Bases.get(text.bases(), at));
-        }
-        for (int gap = 0; gap < text.gaps().length; gap += 2) {
-          Arrays.fill(
-              cut,
-              Math.clamp(text.gaps()[gap], from, to) - from,
-              Math.clamp(text.gaps()[gap + 1], from, to) - from,
-              'N');
-        }
+      if (part.getOrdinal() == ordinal) {
+        cancellation.check();
+        WorkMemory.take(BYTES_A_PART + 3 * (part.getEnd() - part.getStart()));
         parts.add(part);
-        letters.add(new String(cut));
+        letters.add(text.letters(part.getStart(), part.getEnd()));
       }
     }
   }
