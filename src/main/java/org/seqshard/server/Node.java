@@ -76,6 +76,7 @@ public final class Node implements Closeable {
 
   /** Opens the port for other nodes. Clients are served once it has {@link #join joined}. */
   public static Node start(NodeSetup setup) throws IOException {
+    Carriers.startAll();
     Closer parts = Closer.create();
     try {
       return new Node(setup, parts);
