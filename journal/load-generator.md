@@ -59,3 +59,34 @@ sample. It is no longer brute force, so a test holds it to the reference. It sha
 
 Counts for samples that were not drawn are not compared. A dropped range still shows, since a
 single-copy motif lies in the same range for every sample.
+
+## At 3 Gb
+
+### Why `bench costs` printed nothing
+
+It had never reached the end of its table, and printed only there. Before each row it made each checked sample again, one after another on one thread. With no track that pass takes 48 s at 3 Gb, so the first row alone needed 100 s before its first query. It also read the nodes' CPU time one node at a time. This comes from reading the code and timing the pass; the silent run was not repeated.
+
+Now it keeps the drawn samples' figures in the same file as the traffic's, and checks last or never. That also let the script's own unchecked questions go: a listing is checked by the sum of its rows' CRCs. Hundreds of idle nodes may cost more than a question does, so their CPU time is measured first and shown beside each row.
+
+### The check
+
+CPU seconds for one sample, one run each at a load average of 30 to 100. All three gave the same counts for the repeat and the guide. Making and parsing the text is 3 to 5 s of each figure.
+
+| pass | buckets in flat arrays | and a filter of halves | and 2,048 words at a time, without a branch |
+| --- | --- | --- | --- |
+| genes, the 11,832 motifs of ten minutes' traffic | 64 | 42 | 35 |
+| promoters, 43,604 motifs | 9.6 | 9.2 | 6.8 |
+| anywhere, eight repeats | 48 | 37 | 26 |
+| anywhere, four guides with 4 mismatches | 67 | 21 | 28 |
+
+We had guessed 18 s for the genes. A quarter of their text is repeats, which pass any filter. The last column also gives few motifs a smaller filter, which is why we think the guide got slower; we did not separate the two. The larger gain is that all generators now draw the same samples, so the work no longer grows with their number.
+
+A sample of the next batch is checked from the oldest version in which any answer names it. An answer at that version or a later one that leaves it out is then wrong, which is the first promise. If no answer ever names it, nothing is checked; the next run draws from that batch as its last.
+
+### Starting, and keeping up
+
+The generator used to make the first sample's text just to learn its length, and unpacked 64 kb of the ancestor for each motif. Now it makes the ancestor on all cores (20 CPU s), adds up the lengths (3 s), and reads 24 letters: 3 µs a census.
+
+Over TLS it takes 230 µs a census, of which system calls are a quarter, and no method over 4%. The 23 selections of tags average 11.4% of the samples, so an answer over 9,000 has 9 kB, and a link of 47 MB/s carries about 4,800 a second on one or two cores.
+
+A fixed number of connections caps the offered rate at that number over the mean wait: 4,000 connections offer 60,000 a second only below 67 ms. Opening more as they run out would add handshakes to the overload, so the log records each request's wait for a connection, and an overload is run with ten times as many. The first table of rates divided by the planned seconds, which credits a generator that ends 5 s late with up to half as much again. It now divides by the time over which the requests were really sent.

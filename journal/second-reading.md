@@ -187,3 +187,23 @@ These doubts came to nothing:
 | Two threads might write to one stream, or a stream might inherit a service's context and be cancelled with it. | Both ends send under a lock. A relay opens its streams on a new thread, which has no context. |
 | A reader of parts might miss an error that follows the data. | It reads to the stream's end. |
 | Ratis's time limit for a new member might keep its default while our election timeout is longer. | It is three times the configured timeout, so 12 s. |
+
+## The kernel and the JVM
+
+A fifth model read what had changed since 0.1.0 in the JVM's options, thread priorities, mappings, syncing, certificates and the use of Ratis and gRPC. It held them against the JDK 25's sources, HotSpot's lists of options, descriptions of the kernel's huge pages, `javap` of Ratis 3.3.0 and older sources of its log worker and its updater. It found no wrong answer and no loss.
+
+| finding | evidence | what was done |
+| --- | --- | --- |
+| A carrier of virtual threads takes the priority of the thread that makes the pool grow, and keeps it. A merge that wakes a virtual thread can so leave a carrier at nice 5 to run queries. | shown: 1 of some 450 carriers on 28 running nodes; 14 of 16 in a small program that forces it | A node starts all 16 first, which takes 130 to 180 ms of one core. The same program then has none. The pool shrinks only after 30 s without any work. |
+| `InitiatingHeapOccupancyPercent` is only G1's first guess, and is replaced after three cycles. | read | see below |
+| With the usual `defrag=madvise`, the first touch of a huge page reclaims and compacts memory in the thread that touches it. A node's memory is full of cached files, and G1 gives heap back and takes it again. The option also exists on Linux alone. | read | see below |
+
+These doubts came to nothing:
+
+| doubt | why not |
+| --- | --- |
+| Ratis might call the state machine's `flush` only for entries with data of their own, or not wait for it. Our sync of the log's folder is there. | It calls it at every flush and waits before it counts the entry. With `forceSyncNum` 1 no entry is left for a segment's end to count. A failure is ignored only for an older entry. |
+| With one snapshot kept, a power loss might take both the old and the new. | Ratis deletes old snapshots and segments after `takeSnapshot` returns, and ours has synced the file and its folder by then. |
+| `MemorySegment.load` might only advise, and so not count as a use. | It also reads a byte of each page. A failure is an `UncheckedIOException` or an `InternalError`, and both are caught. |
+| A template is not synced, and now outlives its process. | Its blocks are checked as they are read, and one that is cut short is refused as lost. |
+| Keep-alive pings might count as abuse. | They come every 20 s, and the server permits one a second. |
