@@ -2,10 +2,8 @@ package org.seqshard.cluster.replica;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.stub.StreamObserver;
-import java.lang.foreign.MemorySegment;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.common.Foreground;
-import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.ChunkRequest;
@@ -44,13 +42,10 @@ public final class FileService extends FileTransferGrpc.FileTransferImplBase {
 
   private FileChunk chunk(ChunkRequest request) {
     StoredFile file = store.open(request.getFile());
-    if (request.getOffset() == 0) {
-      // The receiver would notice damage too, but only this node can have the file replaced.
-      file.checkWhole();
-    }
-    MemorySegment rest = file.whole().asSlice(request.getOffset());
-    // A copy, so that a slow disk stalls this thread and not a network thread.
-    byte[] data = rest.asSlice(0, Math.min(CHUNK_BYTES, rest.byteSize())).toArray(FileFormat.BYTE);
+    int bytes = (int) Math.min(CHUNK_BYTES, file.ref().getBytes() - request.getOffset());
+    // A copy, so that a slow disk stalls this thread and not a network thread. The receiver would
+    // notice damage too, but only this node can have the file replaced.
+    byte[] data = file.copyOfWhole(request.getOffset(), bytes);
     if (!request.getUrgent()) {
       Foreground.giveWay(data.length);
     }

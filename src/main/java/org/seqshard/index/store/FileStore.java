@@ -99,10 +99,13 @@ public final class FileStore {
 
   /** The file, checked. Throws UNAVAILABLE if it is absent or damaged. */
   public StoredFile open(FileRef ref) {
-    Opening opening = openings.get(ref.getName());
-    return opening != null && opening.checked && opening.file.untouched()
-        ? opening.file
-        : verify(ref);
+    return checked(ref).orElseGet(() -> verify(ref, false));
+  }
+
+  private Optional<StoredFile> checked(FileRef ref) {
+    return Optional.ofNullable(openings.get(ref.getName()))
+        .filter(opening -> opening.checked && opening.file.untouched())
+        .map(opening -> opening.file);
   }
 
   public List<StoredFile> open(List<FileRef> refs) {
@@ -118,7 +121,7 @@ public final class FileStore {
     if (!file.untouched()
         || file.frameDamage().isPresent()
         || file.formatVersion() != FileFormat.VERSION) {
-      verify(ref);
+      verify(ref, false);
       file = opening(ref).scattered();
       if (file.isReleasedFormat()) {
         throw new SeqshardException(
@@ -152,14 +155,21 @@ public final class FileStore {
     }
   }
 
-  /** Like {@link #open}, but reads the whole file even if it was checked before. */
+  /** Like {@link #open}, but reads the whole file from the disk even if it was checked before. */
   public StoredFile verify(FileRef ref) {
+    return verify(ref, true);
+  }
+
+  private StoredFile verify(FileRef ref, boolean pastCache) {
     openings.computeIfPresent(
         ref.getName(),
         (_, old) -> old.file.ref().equals(ref) && old.file.mapsWhatIsOnDisk() ? old : null);
     Opening opening = opening(ref);
     StoredFile file = opening.file;
-    Optional<String> damage = file.damage();
+    Optional<String> damage =
+        pastCache && DiskCheck.passes(path(ref.getName()))
+            ? opening.scattered().frameDamage()
+            : file.damage();
     if (damage.isPresent()) {
       String message = "File " + path(ref.getName()) + " is damaged: " + damage.get() + ".";
       LOG.warn("{}", message);
@@ -176,10 +186,10 @@ public final class FileStore {
     return file;
   }
 
-  /** Whether {@link #open} succeeds. */
+  /** Whether {@link #open} would succeed. A file that is yet to be checked stays uncached. */
   public boolean holds(FileRef ref) {
     try {
-      open(ref);
+      var _ = checked(ref).orElseGet(() -> verify(ref));
       return true;
     } catch (SeqshardException _) {
       return false;

@@ -165,6 +165,17 @@ public final class StoredFile {
     return body;
   }
 
+  /** A copy of a stretch of the file with its frame. What it has of the body is checked. */
+  public byte[] copyOfWhole(long offset, int bytes) {
+    long from = Math.clamp(offset - HEADER_BYTES, 0, size());
+    long to = Math.clamp(offset + bytes - HEADER_BYTES, 0, size());
+    load(from, to);
+    if (!isReleasedFormat() && from < to) {
+      check(from, to - from);
+    }
+    return source.whole.asSlice(offset, bytes).toArray(FileFormat.BYTE);
+  }
+
   /** The file with its frame, unchecked: whoever receives a copy verifies it. */
   public MemorySegment whole() {
     return source.whole;

@@ -111,6 +111,20 @@ class FileStoreTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 150_000, 300_067})
+  void checkPastTheCacheTellsASoundFileFromADamagedOne(int offset) throws IOException {
+    var store = FileStore.durable(folder);
+    Path path = store.path(write(store).getName());
+    assertTrue(DiskCheck.passes(path));
+
+    byte[] bytes = Files.readAllBytes(path);
+    bytes[offset] ^= 1;
+    Files.write(path, bytes);
+
+    assertFalse(DiskCheck.passes(path));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 255, 256, 257, 131_008, 131_009, 9_000_000})
   void bodyOfAnySizePassesItsChecks(int size) {
     var store = FileStore.scratch(folder);
