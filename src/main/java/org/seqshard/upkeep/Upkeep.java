@@ -42,6 +42,7 @@ public final class Upkeep implements AutoCloseable {
   private final CatchUp catchUp;
   private final Surplus surplus;
   private final Rewrites rewrites;
+  private final Arrivals arrivals;
   private final Scrub scrub;
   private final CleanUp cleanUp;
   private final List<Thread> threads = new ArrayList<>();
@@ -77,6 +78,7 @@ public final class Upkeep implements AutoCloseable {
             rewriting,
             copying::isRunning,
             clock);
+    this.arrivals = new Arrivals(store);
     this.scrub = new Scrub(catalog, store, holders, replacing, clock);
     this.cleanUp = new CleanUp(catalog, store, copy.claims(), surveyor, clock);
   }
@@ -89,6 +91,7 @@ public final class Upkeep implements AutoCloseable {
       repeat(
           "rewrite", Thread.MIN_PRIORITY, LOOK_EVERY.multipliedBy(i + 1), () -> rewrite(splitEnds));
     }
+    repeat("arrivals", Thread.MIN_PRIORITY + 1, LOOK_EVERY, this::readArrivals);
     repeat("tidy", Thread.NORM_PRIORITY, TIDY_EVERY, this::tidy);
   }
 
@@ -132,6 +135,11 @@ public final class Upkeep implements AutoCloseable {
         .filter(survey -> !survey.state().awaitsMigration())
         .map(survey -> rewrites.step(survey, later))
         .orElse(false);
+  }
+
+  private boolean readArrivals() {
+    surveyor.survey().ifPresent(arrivals::step);
+    return false;
   }
 
   boolean tidy() {

@@ -177,7 +177,7 @@ final class SteppedCluster implements AutoCloseable {
     return state().ranges().stream().filter(r -> r.getReplicasList().contains(node.name)).toList();
   }
 
-  private Set<String> filesOf(Node node) {
+  Set<String> filesOf(Node node) {
     Set<String> names = new HashSet<>();
     rangesOf(node).forEach(range -> range.getFilesList().forEach(f -> names.add(f.getName())));
     return names;
