@@ -112,8 +112,8 @@ We looked because a family's dictionary is the one hard limit that grows with th
 | --- | --- | --- |
 | the 23 satellites of 2.6 Mb with little else (72 Mb), 101 samples | 279 | 124 |
 | the same, 401 samples | 422 | 141 |
-| the same, 1,201 samples | 639, gaining 23 in 100 samples | not run |
-| the 5% of 3 Gb genomes around their satellites, 17 samples | 275 | 208 |
+| the same, 1,201 samples | 639, gaining 23 in 100 samples | 178, gaining 5 |
+| the 5% of 3 Gb genomes around their satellites, 25 samples | 298 | 216 |
 | drafts of one 130 Mb chromosome, 61 samples | 160 | 162 |
 
 Staging those 72 Mb also took half the time, since no piece is searched for its lowest 32-mer. The machine was crowded. The real sets are cut as before.
