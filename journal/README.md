@@ -62,6 +62,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [cells](cells.md) | groups as large as memory allows |
 | [merges-and-clean-up](merges-and-clean-up.md) | merges, splits and deletion |
 | [purge](purge.md) | taking a sample off every disk |
+| [migration](migration.md) | from the files of 0.1.0 to those of today |
 | [silent-nodes](silent-nodes.md) | paused nodes and hung disks |
 | [trust-and-clocks](trust-and-clocks.md) | listeners on a stopped port, certificates and slewed clocks |
 | [start-up](start-up.md) | nodes, commands and the launcher |

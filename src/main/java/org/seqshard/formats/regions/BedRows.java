@@ -78,7 +78,7 @@ final class BedRows implements RowParser {
     List<String> cells = separator.split(line);
     if (cells.size() < 3) {
       throw new Refusal(
-          "a BED row needs a contig, a start and an end, but this is %s."
+          "a BED row needs a contig, a start and an end between tabs or spaces, but this is %s."
               .formatted(Refusal.quote(line)));
     }
     long start = Fields.signedPosition("start", cells.get(1));
