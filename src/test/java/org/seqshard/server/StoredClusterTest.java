@@ -45,7 +45,7 @@ import org.seqshard.wire.CatalogImage;
  * Every release reads what earlier ones wrote. {@code src/test/stored-cluster/write} adds a folder.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.1.0-landmarks"})
+@ValueSource(strings = {"0.1.0", "0.1.0-landmarks", "format-4"})
 class StoredClusterTest {
   private static final Path STORED = Path.of("src/test/stored-cluster");
   private static final String TOKEN = "only-for-the-stored-test-cluster-0123456789";
@@ -168,7 +168,7 @@ class StoredClusterTest {
     for (String sql : QUERIES) {
       List<String> expected = TestCluster.reference(samples, sql);
       assertFalse(expected.isEmpty(), sql);
-      for (Search search : List.of(Search.SEEK, Search.SCAN)) {
+      for (Search search : List.of(Search.SEEK, Search.LOCAL, Search.SCAN)) {
         Call call = Client.queryCall(sql).with("version", version).with("search", search);
         assertEquals(expected, client.send(call).text().lines().skip(1).sorted().toList(), sql);
       }
