@@ -433,7 +433,7 @@ paths:
       summary: Tell that the process is alive
       security: []
       responses:
-        "200": { description: Alive }
+        "200": { description: "Alive. With the header Seqshard-Disk: stalled, uploads and changes should go to another node." }
 
   /ready:
     get:

@@ -8,6 +8,7 @@ import org.seqshard.ingest.build.BuildWorker;
 import org.seqshard.ingest.purge.Sweeper;
 import org.seqshard.ingest.transfer.PartSender;
 import org.seqshard.ingest.transfer.PartSource;
+import org.seqshard.ingest.transfer.Stalls;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.upload.SecondCopies;
 import org.seqshard.ingest.upload.SharedGuide;
@@ -15,6 +16,8 @@ import org.seqshard.wire.BuildReport;
 import org.seqshard.wire.BuildReportRequest;
 import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
+import org.seqshard.wire.DiskReport;
+import org.seqshard.wire.DiskRequest;
 import org.seqshard.wire.HomesReply;
 import org.seqshard.wire.HomesRequest;
 import org.seqshard.wire.IngestGrpc;
@@ -37,6 +40,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final BuildWorker worker;
   private final BuildRunner builds;
   private final Sweeper sweeper;
+  private final Stalls stalls;
   private final Function<ChangeRequest, ChangeReply> committer;
 
   IngestService(
@@ -47,6 +51,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
       BuildWorker worker,
       BuildRunner builds,
       Sweeper sweeper,
+      Stalls stalls,
       Function<ChangeRequest, ChangeReply> committer) {
     this.guide = guide;
     this.uploads = uploads;
@@ -55,6 +60,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
     this.worker = worker;
     this.builds = builds;
     this.sweeper = sweeper;
+    this.stalls = stalls;
     this.committer = committer;
   }
 
@@ -118,6 +124,11 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   @Override
   public void reportBuild(BuildReportRequest request, StreamObserver<BuildReport> reply) {
     Calls.answerNow(reply, () -> builds.ownReport().orElse(BuildReport.getDefaultInstance()));
+  }
+
+  @Override
+  public void reportDisk(DiskRequest request, StreamObserver<DiskReport> reply) {
+    Calls.answerNow(reply, stalls::ownReport);
   }
 
   @Override

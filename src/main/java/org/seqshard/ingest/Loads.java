@@ -67,10 +67,13 @@ public final class Loads implements AutoCloseable {
 
   private static final int CHORE_MILLIS = 250;
 
+  /** Each gets a platform thread, since some wait for the disk, as may every carrier. */
+  private static final int CHORES = 8;
+
   private final Workers workers = Workers.forBuilds("build");
   private final Workers readers = Workers.forBuilds("export");
   private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(4, Thread.ofVirtual().factory());
+      Executors.newScheduledThreadPool(CHORES, Thread.ofPlatform().daemon().name("load-chore-", 0).factory());
   private final Exports exports;
   private final Staging staging;
   private final Catalog catalog;
@@ -123,8 +126,10 @@ public final class Loads implements AutoCloseable {
                 new SuffixBuilder(self, store, parts, workers)),
             builds,
             sweeper,
+            calls.stalls(),
             this::commitFor);
     repeat(calls::cancelCallsToGoneNodes);
+    repeat(calls.stalls()::judgeOwnDisk);
     repeat(turns::endAbandoned);
     repeat(migration::runIfDue);
     repeat(sites::clearEnded);

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Authority;
+import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcServer;
 import org.seqshard.cluster.net.Security;
@@ -72,6 +73,7 @@ public final class Node implements Closeable {
   private final Upkeep upkeep;
   private final HttpService http;
   private final WarmUp warmUp;
+  private final OwnDisk disk;
   private volatile boolean serving;
 
   /** Opens the port for other nodes. Clients are served once it has {@link #join joined}. */
@@ -94,6 +96,7 @@ public final class Node implements Closeable {
     var security = new Security(setup.secret());
     var peers = new Peers(security);
     parts.register(peers::close);
+    disk = peers.ownDisk();
     store = FileStore.durable(folder.resolve("files"));
     catalog = new ClusterCatalog(setup.catalogConfig(), peers, store::has);
     parts.register(catalog::close);
@@ -146,7 +149,7 @@ public final class Node implements Closeable {
                 new VersionRoutes(catalog).routes(),
                 new ClusterRoutes(catalog, activities).routes(),
                 new RunningQueryRoutes(catalog, activities).routes(),
-                new MonitorRoutes(catalog, () -> serving, meters).routes(),
+                new MonitorRoutes(catalog, () -> serving, disk, meters).routes(),
                 new UpkeepRoutes(
                         new ClusterCheck(catalog, peers),
                         new Backups(catalog, store, copies, loads.turns()),
@@ -220,6 +223,10 @@ public final class Node implements Closeable {
   /** Shuts the clients' port and breaks off their requests, so that they ask another node. */
   public void hangUp() {
     http.close();
+  }
+
+  public OwnDisk disk() {
+    return disk;
   }
 
   @Override

@@ -28,13 +28,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.ingest.transfer.Stalls;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 
@@ -194,6 +197,47 @@ class LoadFaultsTest {
 
     cluster.assertTwoLiveCopies();
     cluster.assertHoldsExactly(COHORT.samples(0, 2));
+  }
+
+  @Test
+  void turnIsTakenFromABuilderWhoseDiskHasStalled() {
+    Node next = cluster.nodes.get(1);
+    Change held = new Change(List.of(coordinator.upload(COHORT.sample(1))), false, null);
+    var stuck = new CompletableFuture<Void>();
+    var thaw = new CompletableFuture<Void>();
+    cluster.beforeCall =
+        call -> {
+          if (call.caller().equals(coordinator) && call.method().equals("MergeSuffixes")) {
+            coordinator.peers.ownDisk().setSilentSeconds(Stalls.AFTER_SECONDS);
+            stuck.complete(null);
+            thaw.join();
+          }
+        };
+    var late =
+        CompletableFuture.supplyAsync(
+            () -> coordinator.loads.commit(held, Optional.empty()), Thread::startVirtualThread);
+    stuck.join();
+
+    var other = new Change(List.of(next.upload(COHORT.sample(0))), false, null);
+    assertEquals(new Outcome(1, true), next.loads.commit(other, Optional.empty()));
+
+    coordinator.peers.ownDisk().setSilentSeconds(0);
+    thaw.complete(null);
+    assertEquals(2, late.join().version());
+    cluster.assertHoldsExactly(COHORT.samples(0, 2));
+  }
+
+  @Test
+  void noDiskCountsAsStalledWhileOthersAreSlowToo() {
+    OwnDisk own = coordinator.peers.ownDisk();
+    cluster.nodes.forEach(node -> node.peers.ownDisk().setSilentSeconds(1));
+    own.setSilentSeconds(Stalls.AFTER_SECONDS);
+    assertFalse(Patience.await(Duration.ofSeconds(1), own::isStalled));
+
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(coordinator))
+        .forEach(node -> node.peers.ownDisk().setSilentSeconds(0));
+    assertTrue(Patience.await(Duration.ofMinutes(1), own::isStalled));
   }
 
   @Test

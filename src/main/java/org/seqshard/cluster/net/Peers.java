@@ -27,6 +27,7 @@ public class Peers implements Network, AutoCloseable {
 
   private final Security security;
   private final Health health = new Health(this);
+  private final OwnDisk ownDisk = new OwnDisk();
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
   private final ScheduledFuture<?> watch;
@@ -59,6 +60,10 @@ public class Peers implements Network, AutoCloseable {
         connection.channel().enterIdle();
       }
     }
+  }
+
+  public OwnDisk ownDisk() {
+    return ownDisk;
   }
 
   @Override

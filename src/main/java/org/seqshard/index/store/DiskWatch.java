@@ -46,6 +46,11 @@ public final class DiskWatch {
     }
   }
 
+  /** For how many whole ticks the running probe has gone unanswered. */
+  public int silentTicks() {
+    return Math.max(0, ticksSinceAnswer.get() - TICKS_A_PROBE);
+  }
+
   /** Never waits. Returns false once a probe has gone unanswered for too many ticks. */
   public boolean tick() {
     int ticks = ticksSinceAnswer.incrementAndGet();

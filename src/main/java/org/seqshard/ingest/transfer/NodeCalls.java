@@ -21,7 +21,7 @@ import org.seqshard.wire.IngestGrpc.IngestBlockingStub;
 
 /**
  * Calls that may rightly take hours, so that no deadline fits them. One ends when its node is down
- * or is silent to this one, and its failure names the node at fault.
+ * or is silent to this one or has a stalled disk, and its failure names the node at fault.
  */
 public final class NodeCalls {
   /** Outlasts an election, during which every node looks down. */
@@ -31,17 +31,25 @@ public final class NodeCalls {
 
   private final Catalog catalog;
   private final Peers peers;
-  private final Map<Context.CancellableContext, String> running = new ConcurrentHashMap<>();
+  private final Stalls stalls;
+  private final Map<Context.CancellableContext, Running> running = new ConcurrentHashMap<>();
+
+  private record Running(String node, long sinceNanos) {}
 
   public NodeCalls(Catalog catalog, Peers peers) {
     this.catalog = catalog;
     this.peers = peers;
+    this.stalls = new Stalls(catalog, peers);
+  }
+
+  public Stalls stalls() {
+    return stalls;
   }
 
   public <T> T call(String node, Function<IngestBlockingStub, T> call) {
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
       Context before = context.attach();
-      running.put(context, node);
+      running.put(context, new Running(node, clock().nanos()));
       try {
         T answer = call.apply(IngestGrpc.newBlockingStub(peers.channel(node)));
         peers.health().of(node).heard();
@@ -61,7 +69,7 @@ public final class NodeCalls {
   }
 
   public boolean isGone(String node) {
-    return catalog.downFor(node).compareTo(GIVEN_UP_AFTER) > 0;
+    return catalog.downFor(node).compareTo(GIVEN_UP_AFTER) > 0 || stalls.has(node);
   }
 
   /** Zero for a node that is worth a call. One that only this node cannot reach is not. */
@@ -69,7 +77,8 @@ public final class NodeCalls {
     Duration down = catalog.downFor(node);
     Peer peer = peers.health().of(node);
     // Asking sends pings, so only those that have failed are asked about.
-    return down.isZero() && peer.hasFailed() && peer.isSilent(clock().nanos())
+    return down.isZero()
+            && (stalls.has(node) || (peer.hasFailed() && peer.isSilent(clock().nanos())))
         ? Duration.ofNanos(Timing.SILENT)
         : down;
   }
@@ -80,9 +89,12 @@ public final class NodeCalls {
 
   /** Also pings the nodes that were out of reach, so that a build knows them to be back. */
   public void cancelCallsToGoneNodes() {
+    long longAgo = clock().nanos() - Timing.SILENT;
+    stalls.askSome(
+        running.values().stream().filter(call -> call.sinceNanos - longAgo < 0).map(Running::node));
     running.forEach(
-        (context, node) -> {
-          if (isGone(node) || peers.health().of(node).isSilent(clock().nanos())) {
+        (context, call) -> {
+          if (isGone(call.node) || peers.health().of(call.node).isSilent(clock().nanos())) {
             context.cancel(null);
           }
         });

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.http.Access;
@@ -18,10 +19,10 @@ import org.seqshard.server.http.Route;
  * @param serving whether the node has joined and warmed up, and is not stopping
  */
 public record MonitorRoutes(
-    Catalog catalog, BooleanSupplier serving, PrometheusMeterRegistry meters) {
+    Catalog catalog, BooleanSupplier serving, OwnDisk disk, PrometheusMeterRegistry meters) {
   public List<Route> routes() {
     return List.of(
-        Route.get("/health", Access.ANYONE, exchange -> exchange.sendJson(Map.of("alive", true))),
+        Route.get("/health", Access.ANYONE, this::health),
         Route.get("/ready", Access.ANYONE, this::ready),
         Route.get(
                 "/metrics",
@@ -29,6 +30,13 @@ public record MonitorRoutes(
                 exchange ->
                     exchange.send("text/plain; version=0.0.4; charset=utf-8", meters::scrape))
             .evenWithoutQuorum());
+  }
+
+  private void health(Exchange exchange) throws IOException {
+    if (disk.isStalled()) {
+      exchange.setHeader("Seqshard-Disk", "stalled");
+    }
+    exchange.sendJson(Map.of("alive", true));
   }
 
   private void ready(Exchange exchange) throws IOException {

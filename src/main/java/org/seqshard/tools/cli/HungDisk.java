@@ -5,14 +5,15 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.index.store.DiskWatch;
 import org.seqshard.server.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends a node whose disk hangs. It would still answer pings, and so hold up every load and some
- * queries for ever. The cluster does without a dead one.
+ * Ends a node whose disk hangs. It would still answer pings, and so hold up some queries for ever.
+ * The cluster does without a dead one.
  */
 final class HungDisk {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -21,13 +22,17 @@ final class HungDisk {
 
   private HungDisk() {}
 
-  static void watch(Path folder, Runnable hangUp) throws IOException {
+  static void watch(Path folder, OwnDisk own, Runnable hangUp) throws IOException {
     var disk = DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS);
-    Thread.ofPlatform().daemon().name("disk-watch").start(() -> haltIfHung(disk, folder, hangUp));
+    Thread.ofPlatform()
+        .daemon()
+        .name("disk-watch")
+        .start(() -> haltIfHung(disk, folder, own, hangUp));
   }
 
-  private static void haltIfHung(DiskWatch disk, Path folder, Runnable hangUp) {
+  private static void haltIfHung(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp) {
     while (disk.tick()) {
+      own.setSilentSeconds(disk.silentTicks());
       sleepUninterruptibly(TICK);
     }
     // The log may be on the same disk.

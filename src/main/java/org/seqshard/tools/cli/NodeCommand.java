@@ -109,7 +109,7 @@ final class NodeCommand implements Callable<Integer> {
     NodeSetup setup = setup();
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
-    HungDisk.watch(dir, node::hangUp);
+    HungDisk.watch(dir, node.disk(), node::hangUp);
     node.join();
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());

@@ -53,6 +53,10 @@ public record Call(String method, String target, BodyPublisher body) {
                         .iterator())));
   }
 
+  boolean isPartOfLoad() {
+    return target.startsWith("/v1/uploads/") || target.startsWith("/v1/changes");
+  }
+
   /** Adds a parameter to the URL, unless its value is null. */
   public Call with(String name, @Nullable Object value) {
     if (value == null) {

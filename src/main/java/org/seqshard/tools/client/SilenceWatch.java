@@ -39,7 +39,8 @@ final class SilenceWatch implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
 
   /** Silence is counted in ticks, so that a stall of this process is not held against a node. */
-  private record Wait(URI node, AtomicLong silentTicks, Duration silence, Runnable giveUp) {}
+  private record Wait(
+      URI node, AtomicLong silentTicks, Duration silence, boolean writes, Runnable giveUp) {}
 
   SilenceWatch(HttpClient http) {
     this.http = http;
@@ -48,9 +49,12 @@ final class SilenceWatch implements AutoCloseable {
             this::checkSlowNodes, TICK.toMillis(), TICK.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Watches the node until the action returned is run. */
-  Runnable watch(URI node, Duration silence, Runnable giveUp) {
-    var wait = new Wait(node, new AtomicLong(), silence, giveUp);
+  /**
+   * Watches the node until the action returned is run. A call that writes ends if the node's disk
+   * stalls.
+   */
+  Runnable watch(URI node, Duration silence, boolean writes, Runnable giveUp) {
+    var wait = new Wait(node, new AtomicLong(), silence, writes, giveUp);
     waits.add(wait);
     return () -> waits.remove(wait);
   }
@@ -71,14 +75,18 @@ final class SilenceWatch implements AutoCloseable {
     var _ =
         http.sendAsync(request, BodyHandlers.discarding())
             .whenCompleteAsync(
-                (_, failure) -> {
+                (reply, failure) -> {
                   boolean gone =
                       failure != null
                           && failure.getCause() instanceof ConnectException
                           && refuses(node);
                   for (Wait wait : waits) {
                     if (wait.node.equals(node)) {
-                      if (failure == null) {
+                      if (failure == null
+                          && wait.writes
+                          && reply.headers().firstValue("Seqshard-Disk").isPresent()) {
+                        wait.giveUp.run();
+                      } else if (failure == null) {
                         wait.silentTicks.set(0);
                       } else if (gone) {
                         // The process is gone, and its successor would pass the check for ever.

@@ -120,7 +120,8 @@ final class Transport implements AutoCloseable {
   private Answer send(URI node, Call call, @Nullable String bearer, Duration patience) {
     HttpResponse<InputStream> response = awaitHeaders(node, call, bearer, patience);
     Runnable unwatch =
-        silence.watch(node, SilenceWatch.LONGEST, new Answer(node, response, () -> {})::close);
+        silence.watch(
+            node, SilenceWatch.LONGEST, false, new Answer(node, response, () -> {})::close);
     var answer = new Answer(node, response, unwatch);
     if (response.statusCode() != 200) {
       throw refusal(node, answer.json(Failure.class));
@@ -141,7 +142,7 @@ final class Transport implements AutoCloseable {
       request.header("Authorization", "Bearer " + bearer);
     }
     var reply = http.sendAsync(request.build(), BodyHandlers.ofInputStream());
-    Runnable unwatch = silence.watch(node, patience, () -> reply.cancel(true));
+    Runnable unwatch = silence.watch(node, patience, call.isPartOfLoad(), () -> reply.cancel(true));
     try {
       return reply.get();
     } catch (ExecutionException | CancellationException e) {

@@ -23,11 +23,11 @@ class SilenceWatchTest {
       var unknown = URI.create("http://" + "x".repeat(70) + ":7400");
       var refusing = URI.create("http://127.0.0.1:" + notListening.getLocalPort());
       var gaveUpOnUnknown = new CompletableFuture<Boolean>();
-      watch.watch(unknown, Duration.ofHours(1), () -> gaveUpOnUnknown.complete(true));
+      watch.watch(unknown, Duration.ofHours(1), false, () -> gaveUpOnUnknown.complete(true));
 
       for (int round = 0; round < 2; round++) {
         var gaveUp = new CompletableFuture<Boolean>();
-        Runnable unwatch = watch.watch(refusing, Duration.ofHours(1), () -> gaveUp.complete(true));
+        Runnable unwatch = watch.watch(refusing, Duration.ofHours(1), false, () -> gaveUp.complete(true));
         gaveUp.get(1, MINUTES);
         unwatch.run();
       }

@@ -113,6 +113,10 @@ final class Transport implements RaftServerRpc, ServerFactory {
   }
 
   private ByteBuffer send(RaftRpcRequestProto envelope, RaftCall.Builder draft) throws IOException {
+    if (peers.ownDisk().isStalled()) {
+      // A leader commits nothing that it has not synced itself. Its silence brings an election.
+      throw new IOException("This node's disk has stalled.");
+    }
     String seat = envelope.getReplyId().toStringUtf8();
     RaftCall call = draft.setSeat(seat).build();
     long millis = Timing.CALL.toMillis() + call.getSerializedSize() / SLOWEST_BYTES_PER_MILLI;

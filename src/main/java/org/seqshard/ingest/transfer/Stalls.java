@@ -1,0 +1,119 @@
+package org.seqshard.ingest.transfer;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.net.OwnDisk;
+import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.net.Timing;
+import org.seqshard.common.InParallel;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.DiskReport;
+import org.seqshard.wire.DiskRequest;
+import org.seqshard.wire.IngestGrpc;
+
+/**
+ * Finds the nodes whose disks have <i>stalled</i>, which still answer pings. A node says so of
+ * itself only if the disks of others answer: where all are slow, going round one gains nothing.
+ */
+public final class Stalls {
+  public static final int AFTER_SECONDS = 4;
+
+  /** A node is asked in one of so many rounds, so that no round asks all. */
+  private static final int ROUNDS = 8;
+
+  private static final Duration BELIEVED_FOR = Duration.ofSeconds(10);
+
+  private final Catalog catalog;
+  private final Peers peers;
+  private final Set<String> stalled =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().expireAfterWrite(BELIEVED_FOR).<String, Boolean>build().asMap());
+  private int round;
+
+  Stalls(Catalog catalog, Peers peers) {
+    this.catalog = catalog;
+    this.peers = peers;
+  }
+
+  boolean has(String node) {
+    return stalled.contains(node);
+  }
+
+  public DiskReport ownReport() {
+    OwnDisk disk = peers.ownDisk();
+    return DiskReport.newBuilder()
+        .setSilentSeconds(disk.silentSeconds())
+        .setStalled(disk.isStalled())
+        .build();
+  }
+
+  /** Call it several times a second, from one thread. */
+  public void judgeOwnDisk() {
+    OwnDisk disk = peers.ownDisk();
+    disk.setStalled(disk.silentSeconds() >= AFTER_SECONDS && (disk.isStalled() || othersCanDo()));
+  }
+
+  private boolean othersCanDo() {
+    CatalogState state = catalog.current();
+    List<String> others = new ArrayList<>(state.nodes().keySet());
+    others.removeIf(node -> node.equals(catalog.self().getNode()) || !catalog.isUp(node));
+    Collections.shuffle(others);
+    int needed = Math.max(2, state.settings().getMinCopies());
+    return others.size() >= needed
+        && others.stream().limit(needed).map(this::ask)
+            .allMatch(answer -> answer.filter(disk -> disk.getSilentSeconds() == 0).isPresent());
+  }
+
+  /** Asks these nodes, those that have stalled, and a builder whose turn this node waits for. */
+  void askSome(Stream<String> awaited) {
+    CatalogState state = catalog.current();
+    List<String> queue = state.head().getBuildQueueList();
+    Stream<String> ahead =
+        queue.contains(catalog.self().getNode())
+            ? Stream.concat(
+                state
+                    .build()
+                    .filter(b -> b.hasBuilder())
+                    .map(b -> b.getBuilder().getNode())
+                    .stream(),
+                queue.stream().limit(1))
+            : Stream.empty();
+    round = (round + 1) % ROUNDS;
+    Stream.concat(Stream.concat(awaited, ahead), stalled.stream())
+        .filter(node -> Math.floorMod(node.hashCode(), ROUNDS) == round)
+        .distinct()
+        .forEach(node -> Thread.startVirtualThread(() -> update(node)));
+  }
+
+  private void update(String node) {
+    ask(node)
+        .ifPresent(
+            disk -> {
+              if (disk.getStalled()) {
+                stalled.add(node);
+              } else {
+                stalled.remove(node);
+              }
+            });
+  }
+
+  private Optional<DiskReport> ask(String node) {
+    try {
+      return Optional.of(
+          IngestGrpc.newBlockingStub(peers.channel(node))
+              .withDeadlineAfter(Timing.BRIEF_CALL)
+              .reportDisk(DiskRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException | SeqshardException _) {
+      return Optional.empty();
+    }
+  }
+}
