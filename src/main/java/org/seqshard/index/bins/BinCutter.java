@@ -37,16 +37,16 @@ final class BinCutter {
   private final ByteWriter entry = new ByteWriter();
   private final LongLongHashMap basesByFamily = new LongLongHashMap();
 
-  private BinCutter(PackedGenome genome, int radius, Guide guide) {
-    this.landmarks = new Landmarks(genome, radius);
+  private BinCutter(PackedGenome genome, Landmarks landmarks, int radius, Guide guide) {
+    this.landmarks = landmarks;
     this.radius = radius;
     this.reach = (int) Math.min((long) REACH_IN_RADII * radius, MOST_REACH);
     this.homes = new Homes(landmarks, genome.contigs(), reach, guide);
   }
 
   /** Writes a {@link Directory} up to its spelling. */
-  static void cut(PackedGenome genome, int radius, Guide guide, Spill out) {
-    var cutter = new BinCutter(genome, radius, guide);
+  static void cut(PackedGenome genome, Landmarks landmarks, int radius, Guide guide, Spill out) {
+    var cutter = new BinCutter(genome, landmarks, radius, guide);
     out.write(cutter.entry.number(genome.contigs().size()).segment());
     for (Contig contig : genome.contigs()) {
       long length = contig.end() - contig.start();

@@ -12,48 +12,59 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.seqshard.index.dna.Bases;
 
-/**
- * What one pass over a genome's bases finds.
- *
- * @param digest covers every header and letter. Stored samples are known by it, so it must not
- *     change.
- * @param checksum the CRC-32C of the packed words
- * @param gapsAreBlank whether they hold only A, as they do in any genome that was packed from text
- */
-record GenomeDigest(ByteString digest, int checksum, boolean gapsAreBlank) {
-  private static final int STEP_BASES = 1 << 16;
+/** What a pass over a genome's bases finds. It is given them in order, a step at a time. */
+final class GenomeDigest {
+  private static final int SPELLING_STEP_BYTES = 1 << 16;
 
-  static GenomeDigest of(PackedGenome genome) {
-    Hasher hasher = Hashing.sha256().newHasher().putInt(genome.contigs().size());
+  private final PackedGenome genome;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private final CRC32C checksum = new CRC32C();
+  private final ByteBuffer bytes =
+      ByteBuffer.allocate(PackedGenome.STEP_BASES / 4).order(LITTLE_ENDIAN);
+  private boolean blank = true;
+
+  GenomeDigest(PackedGenome genome) {
+    this.genome = genome;
+    hasher.putInt(genome.contigs().size());
     for (PackedGenome.Contig contig : genome.contigs()) {
       hasher.putInt(contig.header().length()).putString(contig.header(), UTF_8);
       hasher.putLong(contig.end());
     }
-    var checksum = new CRC32C();
-    boolean blank = true;
-    long[] words = new long[Bases.words(STEP_BASES)];
-    var bytes = ByteBuffer.allocate(STEP_BASES / 4).order(LITTLE_ENDIAN);
-    long end = PackedGenome.padded(genome.length());
-    for (long at = 0; at < end; at += STEP_BASES) {
-      int count = (int) Math.min(STEP_BASES, end - at);
-      genome.bases().read(at, count, words);
-      bytes.asLongBuffer().put(words, 0, count / WINDOW);
-      hasher.putBytes(bytes.array(), 0, count / 4);
-      checksum.update(bytes.array(), 0, count / 4);
-      int[] gaps = genome.gapsWithin(at, at + count);
-      for (int i = 0; i < gaps.length; i += 2) {
-        blank &= isBlank(words, gaps[i], gaps[i + 1]);
-      }
-      blank &= isBlank(words, (int) Math.min(count, genome.length() - at), count);
+  }
+
+  /** As a {@link PackedGenome.Steps}. */
+  void add(long at, int count, long[] words) {
+    bytes.asLongBuffer().put(words, 0, count / WINDOW);
+    hasher.putBytes(bytes.array(), 0, count / 4);
+    checksum.update(bytes.array(), 0, count / 4);
+    int[] gaps = genome.gapsWithin(at, at + count);
+    for (int i = 0; i < gaps.length; i += 2) {
+      blank &= isBlank(words, gaps[i], gaps[i + 1]);
     }
+    blank &= isBlank(words, (int) Math.min(count, genome.length() - at), count);
+  }
+
+  /** The CRC-32C of the packed words. */
+  int checksum() {
+    return (int) checksum.getValue();
+  }
+
+  /** Whether they hold only A, as they do in any genome that was packed from text. */
+  boolean gapsAreBlank() {
+    return blank;
+  }
+
+  /** Covers every header and letter. Stored samples are known by it, so it must not change. */
+  ByteString finish() {
     hasher.putLong(0);
     MemorySegment spelling = genome.spelling();
-    for (long at = 0; at < spelling.byteSize(); at += STEP_BASES) {
+    for (long at = 0; at < spelling.byteSize(); at += SPELLING_STEP_BYTES) {
       hasher.putBytes(
-          spelling.asSlice(at, Math.min(STEP_BASES, spelling.byteSize() - at)).asByteBuffer());
+          spelling
+              .asSlice(at, Math.min(SPELLING_STEP_BYTES, spelling.byteSize() - at))
+              .asByteBuffer());
     }
-    return new GenomeDigest(
-        ByteString.copyFrom(hasher.hash().asBytes()), (int) checksum.getValue(), blank);
+    return ByteString.copyFrom(hasher.hash().asBytes());
   }
 
   private static boolean isBlank(long[] words, int from, int to) {

@@ -2,7 +2,6 @@ package org.seqshard.index.bins;
 
 import static org.seqshard.index.dna.Bases.WINDOW;
 
-import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.nio.LongBuffer;
 import java.nio.file.Path;
@@ -42,9 +41,6 @@ final class GenomePieces implements AutoCloseable {
   private long length;
   private long lastChange;
   private int style = Spelling.FIRST_STYLE;
-
-  /** The genome, which is readable until its pieces are closed, and its digest. */
-  record Whole(PackedGenome genome, ByteString digest) {}
 
   GenomePieces(String fileName, long maxBases, Template template, Path scratch) {
     this.fileName = fileName;
@@ -105,7 +101,8 @@ final class GenomePieces implements AutoCloseable {
     requireAtMostMaxBases(length);
   }
 
-  Whole finish() {
+  /** The genome is readable until this is closed, and has yet to be {@link #check}ed. */
+  PackedGenome finish() {
     require(lastChange < length);
     if (!Spelling.isBases(style)) {
       gaps.add(length);
@@ -113,15 +110,16 @@ final class GenomePieces implements AutoCloseable {
     Delta bases =
         Delta.of(delta.read(), template, PackedGenome.padded(length))
             .orElseThrow(() -> PackedFasta.malformed(fileName));
-    var genome = new PackedGenome(contigs, bases, gaps.read(), changes.read());
-    var found = GenomeDigest.of(genome);
+    return new PackedGenome(contigs, bases, gaps.read(), changes.read());
+  }
+
+  void check(GenomeDigest found) {
     require(found.gapsAreBlank());
     if (found.checksum() != checksum.orElse(found.checksum())) {
       throw new SeqshardException(
           ErrorCode.BAD_INPUT,
           fileName + ": its delta and template do not give the bases that were read.");
     }
-    return new Whole(genome, found.digest());
   }
 
   private void require(boolean wellFormed) {

@@ -72,23 +72,21 @@ public final class GenomeStager {
                 source.fileName(), MOST_RADII * radius, source.template(), store.folder());
         var table = new Spill(store.folder())) {
       source.form().read(source.raw(), source.fileName(), pieces::add);
-      GenomePieces.Whole whole = pieces.finish();
-      PackedGenome genome = whole.genome();
+      PackedGenome genome = pieces.finish();
+      var found = new GenomeDigest(genome);
       int radii = (int) (genome.length() / radius);
       RADII.acquireUninterruptibly(radii);
       try {
-        BinCutter.cut(genome, radius, guide, table);
+        var landmarks = new Landmarks(genome, radius, found::add);
+        pieces.check(found);
+        BinCutter.cut(genome, landmarks, radius, guide, table);
       } finally {
         RADII.release(radii);
       }
+      ByteString digest = found.finish();
       MemorySegment bins = table.read();
       FileRef file = write(genome, bins, store);
-      return new Staged(
-          file,
-          genome.contigs().size(),
-          genome.length(),
-          whole.digest(),
-          cut(whole.digest(), bins));
+      return new Staged(file, genome.contigs().size(), genome.length(), digest, cut(digest, bins));
     }
   }
 

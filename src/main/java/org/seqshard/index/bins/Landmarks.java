@@ -1,5 +1,6 @@
 package org.seqshard.index.bins;
 
+import static org.seqshard.index.bins.PackedGenome.STEP_BASES;
 import static org.seqshard.index.dna.Bases.WINDOW;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -7,6 +8,7 @@ import com.carrotsearch.hppc.IntByteHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.procedures.LongLongProcedure;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.dna.Bases;
@@ -25,7 +27,8 @@ final class Landmarks {
   /** A 32-mer with more copies is a repeat at any ploidy. */
   private static final int MOST_COPIES = 16;
 
-  private static final int STEP_BASES = 1 << 16;
+  /** Counted together, so that their cache misses overlap. */
+  private static final int COUNTED_AT_ONCE = 1 << 12;
 
   /** After so many bases the lowest hash so far rules out nearly all others. */
   private static final int FIRST_LOOK_BASES = 1 << 13;
@@ -54,7 +57,7 @@ final class Landmarks {
   /** Of the 32-mers that are hashed, one in this many is under the threshold. */
   private final int rarity;
 
-  private final long[] words = new long[Bases.words(STEP_BASES + WINDOW)];
+  private final long[] looked = new long[Bases.words(FIRST_LOOK_BASES + WINDOW)];
   private final long[] foundStarts = new long[STEP_BASES / WINDOW];
   private final int[] foundWords = new int[STEP_BASES / WINDOW];
 
@@ -64,7 +67,13 @@ final class Landmarks {
   /** Stretched so that the threshold is 2^31. */
   private final IntArrayList hashes = new IntArrayList();
 
-  Landmarks(PackedGenome genome, int radius) {
+  /** While they are being found: the contig of the last, and how many have been counted. */
+  private int lastContig;
+
+  private int counted;
+
+  /** Shows each step of its pass to another reader, since decoding the bases is half the work. */
+  Landmarks(PackedGenome genome, int radius, PackedGenome.Steps alongside) {
     this.genome = genome;
     this.radius = radius;
     int log4 = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(radius)) / 2;
@@ -72,22 +81,37 @@ final class Landmarks {
     this.rarity = Math.max(1, (radius >> (2 * pairs)) / PER_RADIUS);
     long threshold = Long.MAX_VALUE / rarity;
     var copies = new IntByteHashMap((int) ((genome.length() >> (2 * pairs)) / rarity));
-    for (Contig contig : genome.contigs()) {
-      scan(
-          contig.start(),
-          contig.end(),
-          pairs,
-          threshold,
-          (place, hash) -> {
-            int stretched = (int) ((hash * rarity) >>> Integer.SIZE);
-            if (copies.get(stretched) <= MOST_COPIES) {
-              copies.addTo(stretched, (byte) 1);
-              places.add(place);
-              hashes.add(stretched);
-            }
-          });
-    }
+    genome.forEachStep(
+        (at, count, words) -> {
+          alongside.take(at, count, words);
+          scan(words, at, count, pairs, threshold, this::note);
+          if (places.size() - counted >= COUNTED_AT_ONCE) {
+            count(copies);
+          }
+        });
+    count(copies);
     dropRepeats(copies);
+  }
+
+  /** Leaves out a 32-mer that runs past its contig's end. */
+  private void note(long place, long hash) {
+    long position = place >>> 1;
+    if (position >= genome.length()) {
+      return;
+    }
+    while (genome.contigs().get(lastContig).end() <= position) {
+      lastContig++;
+    }
+    if (position + WINDOW <= genome.contigs().get(lastContig).end()) {
+      places.add(place);
+      hashes.add((int) ((hash * rarity) >>> Integer.SIZE));
+    }
+  }
+
+  /** Counts the new ones, and drops those of which there are too many already. */
+  private void count(IntByteHashMap copies) {
+    keepFrom(counted, hash -> copies.get(hash) <= MOST_COPIES && copies.addTo(hash, (byte) 1) > 0);
+    counted = places.size();
   }
 
   /** A diploid assembly has most 32-mers twice, so "repeat" is measured against the median. */
@@ -95,9 +119,13 @@ final class Landmarks {
     byte[] counts = copies.values().toArray();
     Arrays.sort(counts);
     int allowed = counts.length == 0 ? 0 : Math.min(MOST_COPIES, 2 * counts[counts.length / 2]);
-    int kept = 0;
-    for (int i = 0; i < hashes.size(); i++) {
-      if (copies.get(hashes.get(i)) <= allowed) {
+    keepFrom(0, hash -> copies.get(hash) <= allowed);
+  }
+
+  private void keepFrom(int first, IntPredicate wanted) {
+    int kept = first;
+    for (int i = first; i < hashes.size(); i++) {
+      if (wanted.test(hashes.get(i))) {
         places.set(kept, places.get(i));
         hashes.set(kept++, hashes.get(i));
       }
@@ -162,9 +190,12 @@ final class Landmarks {
   Landmark lowestWithin(long from, long to) {
     long[] lowest = {2 * from, Long.MAX_VALUE};
     for (long at = from; at <= to - WINDOW; at += FIRST_LOOK_BASES) {
+      int starts = (int) Math.min(FIRST_LOOK_BASES, to - WINDOW + 1 - at);
+      genome.bases().read(at, starts + WINDOW - 1, looked);
       scan(
+          looked,
           at,
-          Math.min(to, at + FIRST_LOOK_BASES + WINDOW - 1),
+          starts,
           0,
           lowest[1],
           (place, hash) -> {
@@ -182,16 +213,8 @@ final class Landmarks {
   }
 
   /** Visits the places of the 32-mers that have so many pairs, and a hash under the threshold. */
-  private void scan(long from, long to, int pairs, long threshold, LongLongProcedure visitor) {
-    for (long start = from; start <= to - WINDOW; start += STEP_BASES) {
-      int starts = (int) Math.min(STEP_BASES, to - WINDOW + 1 - start);
-      genome.bases().read(start, starts + WINDOW - 1, words);
-      scanWords(start, starts, pairs, threshold, visitor);
-    }
-  }
-
-  private void scanWords(
-      long start, int starts, int pairs, long threshold, LongLongProcedure visitor) {
+  private void scan(
+      long[] words, long start, int starts, int pairs, long threshold, LongLongProcedure visitor) {
     int count = Math.ceilDiv(starts, WINDOW);
     // A loop of its own, which the compiler vectorises.
     for (int word = 0; word < count; word++) {

@@ -17,10 +17,27 @@ import org.seqshard.index.spill.Bisect;
  * @param spelling as in {@link Spelling}
  */
 record PackedGenome(List<Contig> contigs, Delta bases, MemorySegment gaps, MemorySegment spelling) {
+  static final int STEP_BASES = 1 << 16;
+
   private static final int GAP_BYTES = 2 * Long.BYTES;
 
   /** The positions {@code start} to {@code end - 1} of the whole genome. */
   record Contig(String name, String header, long start, long end) {}
+
+  interface Steps {
+    /** The words hold so many bases from a position on, a multiple of 32, and any next 32. */
+    void take(long at, int count, long[] words);
+  }
+
+  /** Goes once through all the packed words. */
+  void forEachStep(Steps steps) {
+    long[] words = new long[Bases.words(STEP_BASES + Bases.WINDOW)];
+    long end = padded(length());
+    for (long at = 0; at < end; at += STEP_BASES) {
+      bases.read(at, (int) Math.min(STEP_BASES + Bases.WINDOW, end - at), words);
+      steps.take(at, (int) Math.min(STEP_BASES, end - at), words);
+    }
+  }
 
   /** The length of the packed words of so many bases. */
   static long padded(long bases) {
