@@ -73,7 +73,8 @@ public final class Loads implements AutoCloseable {
   private final Workers workers = Workers.forBuilds("build");
   private final Workers readers = Workers.forBuilds("export");
   private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(CHORES, Thread.ofPlatform().daemon().name("load-chore-", 0).factory());
+      Executors.newScheduledThreadPool(
+          CHORES, Thread.ofPlatform().daemon().name("load-chore-", 0).factory());
   private final Exports exports;
   private final Staging staging;
   private final Catalog catalog;

@@ -2,6 +2,7 @@ package org.seqshard.index.regions;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.ObjectIntHashMap;
+import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -101,19 +102,22 @@ final class CopyPlan {
     return found >= 0 ? found : Math.max(contig, -found - 2);
   }
 
-  /** Ends the adding. Gives, in file order, every bin of the contigs that have regions. */
-  List<Bin> finish() {
+  /** Ends the adding. Gives, in file order, the number of every bin of the contigs with regions. */
+  int[] finish() {
     for (var contig : beyonds) {
       contig.value.spread();
     }
-    return binsWithLists.stream()
-        .mapToObj(bins::get)
-        .sorted(Comparator.comparingLong(CopyPlan::fileOrder))
-        .toList();
+    long[] orders = bins.stream().mapToLong(CopyPlan::fileOrder).toArray();
+    return IndirectSort.mergesort(
+        binsWithLists.stream().toArray(), (a, b) -> Long.compare(orders[a], orders[b]));
   }
 
-  int size(Bin bin) {
-    return sizes[binAt(contigs.get(bin.chrom()), bin.start())];
+  Bin bin(int number) {
+    return bins.get(number);
+  }
+
+  int size(int number) {
+    return sizes[number];
   }
 
   ListHead.Place place(Bin bin) {
@@ -121,15 +125,11 @@ final class CopyPlan {
     return new ListHead.Place(bin.chrom(), bin.start(), end, halo);
   }
 
-  FarRegions beyond(Bin bin) {
+  FarRegions beyond(int number) {
+    Bin bin = bins.get(number);
     int contig = contigs.get(bin.chrom());
     return binsOfContig[contig] == 1
         ? FarRegions.NOTHING
-        : beyonds
-            .get(contig)
-            .of(
-                binAt(contig, bin.start()) - contig,
-                bin.start() - halo,
-                place(bin).end() - 1 + halo);
+        : beyonds.get(contig).of(number - contig, bin.start() - halo, place(bin).end() - 1 + halo);
   }
 }

@@ -2,7 +2,7 @@ package org.seqshard.index.regions;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.lang.foreign.MemorySegment;
-import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.Candidate;
@@ -63,14 +63,18 @@ public final class StagedTrack {
     var offsets = new LongArrayList();
     var bytes = new ByteWriter();
     RecordSorter.Cursor sorted = regions.sorted();
-    List<Bin> lists = plan.finish();
-    lists.stream().filter(bin -> plan.size(bin) > 0).forEach(labels::addBin);
-    for (Bin bin : lists) {
+    int[] lists = plan.finish();
+    IntStream.of(lists)
+        .filter(list -> plan.size(list) > 0)
+        .mapToObj(plan::bin)
+        .forEach(labels::addBin);
+    for (int list : lists) {
+      Bin bin = plan.bin(list);
       writeLabels(labels, bin.key(), offsets, out);
       offsets.add(out.position());
       plan.place(bin).writeTo(bytes.clear().number(bin.key()).number(bin.ordinal() + 1L));
-      plan.beyond(bin).writeTo(bytes);
-      int size = plan.size(bin);
+      plan.beyond(list).writeTo(bytes);
+      int size = plan.size(list);
       out.write(bytes.number(size).segment());
       for (int i = 0; i < size && sorted.next(); i++) {
         out.write(sorted.payload());

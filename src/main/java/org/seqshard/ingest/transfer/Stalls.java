@@ -14,7 +14,6 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
-import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.DiskReport;
 import org.seqshard.wire.DiskRequest;
@@ -69,7 +68,9 @@ public final class Stalls {
     Collections.shuffle(others);
     int needed = Math.max(2, state.settings().getMinCopies());
     return others.size() >= needed
-        && others.stream().limit(needed).map(this::ask)
+        && others.stream()
+            .limit(needed)
+            .map(this::ask)
             .allMatch(answer -> answer.filter(disk -> disk.getSilentSeconds() == 0).isPresent());
   }
 

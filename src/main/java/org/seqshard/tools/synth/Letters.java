@@ -2,12 +2,18 @@ package org.seqshard.tools.synth;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.SplittableRandom;
+import org.seqshard.formats.fasta.EightLetters;
 
 /** Makes and changes DNA held as ASCII. Case and N survive every change. */
 final class Letters {
   static final int LOWER_CASE = 0x20;
 
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final String BASES = "ACGT";
   private static final byte[] BY_COMPOSITION =
       ("A".repeat(76) + "C".repeat(52) + "G".repeat(52) + "T".repeat(76)).getBytes(US_ASCII);
@@ -44,7 +50,11 @@ final class Letters {
   }
 
   static void mask(byte[] letters, int from, int to) {
-    for (int i = from; i < to; i++) {
+    int i = from;
+    for (; i + Long.BYTES <= to; i += Long.BYTES) {
+      LONGS.set(letters, i, (long) LONGS.get(letters, i) | LOWER_CASE * EightLetters.EACH_BYTE);
+    }
+    for (; i < to; i++) {
       letters[i] |= LOWER_CASE;
     }
   }

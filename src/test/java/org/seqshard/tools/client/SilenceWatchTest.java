@@ -27,7 +27,8 @@ class SilenceWatchTest {
 
       for (int round = 0; round < 2; round++) {
         var gaveUp = new CompletableFuture<Boolean>();
-        Runnable unwatch = watch.watch(refusing, Duration.ofHours(1), false, () -> gaveUp.complete(true));
+        Runnable unwatch =
+            watch.watch(refusing, Duration.ofHours(1), false, () -> gaveUp.complete(true));
         gaveUp.get(1, MINUTES);
         unwatch.run();
       }
