@@ -70,7 +70,7 @@ final class ProgressDisplay implements Progress, AutoCloseable {
   }
 
   private void describe() {
-    bar.setExtraMessage(templates > 0 ? "sending the template" : commits > 0 ? "indexing" : "");
+    bar.setExtraMessage(templates > 0 ? "moving the template" : commits > 0 ? "indexing" : "");
   }
 
   @Override

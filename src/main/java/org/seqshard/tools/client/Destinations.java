@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -89,10 +90,10 @@ final class Destinations {
       return destination.node;
     }
 
-    /** Sends the template if this node lacks it. False if a less crowded node should be tried. */
-    boolean bringTemplate(Client client, Progress progress) {
+    /** Sends the template if this node lacks it, unless it says that it is too crowded. */
+    void bringTemplate(Client client, Progress progress) {
       if (template == null || !bringsTemplate) {
-        return true;
+        return;
       }
       try {
         template.sendTo(node(), feeder == null ? null : feeder.node, beside, client, progress);
@@ -103,13 +104,12 @@ final class Destinations {
         synchronized (Destinations.this) {
           destination.crowding = beside + 1;
         }
-        return false;
+        return;
       }
       synchronized (Destinations.this) {
         destination.held.add(template);
         endBringing();
       }
-      return true;
     }
 
     private void endBringing() {
@@ -184,11 +184,11 @@ final class Destinations {
     all.stream().filter(d -> holders.contains(d.node)).forEach(d -> d.held.add(template));
   }
 
-  /** May wait for a template to reach a node. */
+  /** Waits for a template to reach a node. The turn brings it only if none has it. */
   synchronized Turn take(@Nullable SenderTemplate template) {
     try {
       while (true) {
-        Optional<Destination> chosen = choose(template);
+        Optional<Destination> chosen = template == null ? sound().findFirst() : choose(template);
         if (chosen.isPresent()) {
           return new Turn(chosen.get(), template);
         }
@@ -199,43 +199,53 @@ final class Destinations {
     }
   }
 
-  private Optional<Destination> freeFeeder(@Nullable SenderTemplate template) {
-    long now = System.nanoTime();
-    return all.stream()
-        .filter(d -> d.held.contains(template) && !d.feeding && d.avoidedForNanos(now) == 0)
-        .min(Comparator.comparingInt(d -> d.running));
+  private Optional<Destination> choose(SenderTemplate template) {
+    List<Destination> holders = holders(template);
+    if (holders.isEmpty()) {
+      return newHolder(template).filter(_ -> sending < FIRST_SENT_AT_ONCE);
+    }
+    boolean early = arriving(template) > holders.size() / 2;
+    return Optional.of(holders.getFirst()).filter(d -> !early || d.running < EARLY_GENOMES_A_NODE);
   }
 
-  private Optional<Destination> choose(@Nullable SenderTemplate template) {
+  /** A turn that only brings the template to one more node, if genomes queue at those with it. */
+  synchronized Optional<Turn> widen(SenderTemplate template) {
+    List<Destination> holders = holders(template);
+    boolean queueing =
+        !holders.isEmpty() && holders.getFirst().running > 0 && holders.getLast().running > 1;
+    return queueing
+            && !template.isPurged()
+            && holders.size() + arriving(template) < mostHolders
+            && (freeFeeder(template).isPresent() || sending < LATER_SENT_AT_ONCE)
+        ? newHolder(template).map(destination -> new Turn(destination, template))
+        : Optional.empty();
+  }
+
+  /** The least busy first. If all have failed lately, the one that did so longest ago. */
+  private Stream<Destination> sound() {
     long now = System.nanoTime();
     long leastAvoided = all.stream().mapToLong(d -> d.avoidedForNanos(now)).min().orElseThrow();
-    List<Destination> sound =
-        all.stream()
-            .filter(d -> d.avoidedForNanos(now) == leastAvoided)
-            .sorted(
-                Comparator.<Destination>comparingInt(d -> d.running).thenComparingInt(d -> d.taken))
-            .toList();
-    if (template == null) {
-      return sound.stream().findFirst();
-    }
-    List<Destination> holders = sound.stream().filter(d -> d.held.contains(template)).toList();
-    long arriving = sound.stream().filter(d -> d.arriving.contains(template)).count();
-    boolean widen =
-        (holders.isEmpty() || holders.getFirst().running > 0)
-            && (freeFeeder(template).isPresent()
-                || sending < (holders.isEmpty() ? FIRST_SENT_AT_ONCE : LATER_SENT_AT_ONCE))
-            && holders.size() + arriving < Math.max(1, mostHolders);
-    return sound.stream()
-        .filter(d -> widen && !holders.contains(d) && !d.arriving.contains(template))
-        .min(Comparator.comparingInt(d -> d.crowding))
-        .or(
-            () ->
-                holders.stream()
-                    .findFirst()
-                    .filter(
-                        d ->
-                            arriving < holders.size() / 2
-                                || arriving == 0
-                                || d.running < EARLY_GENOMES_A_NODE));
+    return all.stream()
+        .filter(d -> d.avoidedForNanos(now) == leastAvoided)
+        .sorted(
+            Comparator.<Destination>comparingInt(d -> d.running).thenComparingInt(d -> d.taken));
+  }
+
+  private List<Destination> holders(SenderTemplate template) {
+    return sound().filter(d -> d.held.contains(template)).toList();
+  }
+
+  private long arriving(SenderTemplate template) {
+    return sound().filter(d -> d.arriving.contains(template)).count();
+  }
+
+  private Optional<Destination> newHolder(SenderTemplate template) {
+    return sound()
+        .filter(d -> !d.held.contains(template) && !d.arriving.contains(template))
+        .min(Comparator.comparingInt(d -> d.crowding));
+  }
+
+  private Optional<Destination> freeFeeder(@Nullable SenderTemplate template) {
+    return sound().filter(d -> d.held.contains(template) && !d.feeding).findFirst();
   }
 }

@@ -2,6 +2,9 @@ package org.seqshard.tools.client;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,7 @@ final class Uploader implements AutoCloseable {
   private final Progress progress;
   private final GenomeCoder coder;
   private final Destinations destinations;
+  private final ExecutorService spreaders = Executors.newVirtualThreadPerTaskExecutor();
 
   /** For a sender of about so many genomes. */
   Uploader(Client client, int genomes, Progress progress) {
@@ -49,6 +53,33 @@ final class Uploader implements AutoCloseable {
         retries.pauseOrThrow(passing(e));
       }
     }
+  }
+
+  /** In the background, since a busy node takes minutes, for which no genome should wait. */
+  private void spread(SenderTemplate template) {
+    for (Turn turn; (turn = destinations.widen(template).orElse(null)) != null; ) {
+      Turn taken = turn;
+      try {
+        spreaders.execute(() -> bring(taken, template));
+      } catch (RejectedExecutionException _) {
+        turn.close();
+        return;
+      }
+    }
+  }
+
+  private void bring(Turn turn, SenderTemplate template) {
+    try (turn) {
+      try {
+        turn.bringTemplate(client, Progress.SILENT);
+      } catch (SeqshardException _) {
+        if (!template.isPurged()) {
+          turn.avoid();
+        }
+        return;
+      }
+    }
+    spread(template);
   }
 
   private static SeqshardException passing(SeqshardException failure) {
@@ -93,8 +124,9 @@ final class Uploader implements AutoCloseable {
         var own = new BytesRead(read);
         try (Turn turn = destinations.take(template)) {
           try {
-            if (!turn.bringTemplate(client, progress)) {
-              continue;
+            turn.bringTemplate(client, progress);
+            if (template != null) {
+              spread(template);
             }
             return job.apply(turn, own);
           } catch (SeqshardException e) {
@@ -166,6 +198,8 @@ final class Uploader implements AutoCloseable {
 
   @Override
   public void close() {
+    spreaders.shutdownNow();
+    spreaders.close();
     coder.close();
   }
 }

@@ -19,9 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
+import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
@@ -55,6 +57,10 @@ class LoaderTest {
   private final List<String> templates = new CopyOnWriteArrayList<>();
   private final AtomicLong sentBytes = new AtomicLong();
   private final List<String> discarded = new CopyOnWriteArrayList<>();
+
+  private final AtomicBoolean pieceFails = new AtomicBoolean();
+  private volatile byte[] lastTemplate = new byte[0];
+  private volatile byte[] kept = new byte[0];
 
   private record Upload(int port, String text) {}
 
@@ -97,9 +103,22 @@ class LoaderTest {
       }
       case "/v1/uploads/template", "/v1/uploads/template-copy" -> {
         templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
+        lastTemplate = body.length > 0 ? body : lastTemplate;
         replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
-      case "/v1/uploads/templates" -> reply(exchange, 200, List.of());
+      case "/v1/uploads/templates" ->
+          reply(
+              exchange,
+              200,
+              kept.length == 0 ? List.of() : List.of(new KeptTemplate("t", 3, kept.length)));
+      case "/v1/uploads/template-piece" -> {
+        try (exchange) {
+          if (!pieceFails.getAndSet(false)) {
+            exchange.sendResponseHeaders(200, kept.length);
+            exchange.getResponseBody().write(kept);
+          }
+        }
+      }
       case "/v1/uploads/track" ->
           replyUnless(trackFaults.poll(), exchange, new TrackReceipt("track", 1, 0));
       case "/v1/versions" ->
@@ -272,7 +291,7 @@ class LoaderTest {
         .mapToObj(
             i -> {
               var text = new StringBuilder(">g" + i + "\n");
-              new Random(related ? 0 : i)
+              new SplittableRandom(related ? 0 : i)
                   .ints(GenomeCoder.SMALLEST_FILE_BYTES, 0, 4)
                   .forEach(base -> text.append("ACGT".charAt(base)));
               return sample(InputFile.ofText("g" + i, text.toString()));
@@ -285,7 +304,35 @@ class LoaderTest {
     load(Duration.ofMinutes(5), genomes(0, 12, true));
 
     assertEquals(12, uploads.size());
-    assertEquals(nodesUsed(), templates.size());
+    assertTrue(templates.size() <= nodes.size(), templates::toString);
+    assertTrue(sentBytes.get() < 1000, sentBytes::toString);
+  }
+
+  private void keepTemplateOf(List<SampleInput> samples) {
+    load(Duration.ofMinutes(5), samples);
+    kept = lastTemplate;
+    templates.clear();
+    sentBytes.set(0);
+  }
+
+  @Test
+  void laterSenderFetchesAKeptTemplateThoughAHolderFails() {
+    keepTemplateOf(genomes(0, 3, true));
+    pieceFails.set(true);
+
+    load(Duration.ofMinutes(5), genomes(3, 9, true));
+
+    assertEquals(List.of(), templates);
+    assertTrue(sentBytes.get() < 1000, sentBytes::toString);
+  }
+
+  @Test
+  void keptTemplateOfAnotherSpeciesIsNotUsed() {
+    keepTemplateOf(genomes(1, 4, false));
+
+    load(Duration.ofMinutes(5), genomes(0, 6, true));
+
+    assertTrue(templates.contains("null"), templates::toString);
     assertTrue(sentBytes.get() < 1000, sentBytes::toString);
   }
 
