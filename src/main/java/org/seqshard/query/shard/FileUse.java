@@ -20,6 +20,10 @@ record FileUse(StoredFile file, Part part, double pages) {
     return new FileUse(file, part, pages + morePages);
   }
 
+  FileUse times(double factor) {
+    return new FileUse(file, part, pages * factor);
+  }
+
   /** Linux counts a page as used only through the mapping that reads ahead. */
   FileUse counting() {
     return new FileUse(file.readingAhead(), part, pages);

@@ -4,10 +4,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,22 +18,33 @@ import org.slf4j.LoggerFactory;
 final class WarmFiles implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(WarmFiles.class);
 
+  private static final Duration PAUSE = Duration.ofSeconds(2);
+
   /** Some kernels drop every page that has lain unused for a minute. */
-  private static final Duration PAUSE = Duration.ofSeconds(10);
+  private static final long TOUCH_NANOS = Duration.ofSeconds(12).toNanos();
+
+  /** A file that nobody has read for so many rounds is forgotten. */
+  static final int IDLE_ROUNDS = 15;
 
   /** The rest is left to loads, merges and other queries. */
-  private static final double CACHE_SHARE = 0.75;
+  private static final double CACHE_SHARE = 0.85;
 
-  /** Fetching one page alone costs about what these do in bulk. */
-  private static final int BYTES_A_FAULT = 128 << 10;
+  /** Each page that queries have read lately earns a file so many bytes of the cache. */
+  private static final int BYTES_A_READ = 1 << 20;
 
   /** What is left of a file's reads after a round. */
-  private static final double FADING = 0.9;
+  private static final double FADING = 0.98;
+
+  private static final Comparator<FileUse> BUSIEST_FIRST =
+      Comparator.comparingDouble(use -> use.bytes() / use.pages());
+
+  private record Recent(FileUse use, int round) {}
 
   private final long room;
   private final Supplier<List<FileUse>> newUses;
-  private final Map<String, Double> pagesByName = new HashMap<>();
-  private Set<String> keptBefore = Set.of();
+  private final Map<String, Recent> recent = new HashMap<>();
+  private final Map<String, Long> touchedNanos = new HashMap<>();
+  private int round;
 
   /** The supplier gives the uses since it was last asked. */
   WarmFiles(long cacheBytes, Supplier<List<FileUse>> newUses) {
@@ -49,47 +58,50 @@ final class WarmFiles implements Runnable {
     try {
       while (true) {
         Thread.sleep(PAUSE);
-        round();
+        warm();
       }
     } catch (InterruptedException _) {
       // The node is closing.
     }
   }
 
-  private void round() {
+  private void warm() {
     try {
-      Set<String> kept = new HashSet<>();
-      for (FileUse use : choose()) {
-        use.counting().load();
-        if (!keptBefore.contains(use.name())) {
-          // The queries' own mapping would else take a fault for every 16 pages.
-          use.load();
-        }
-        kept.add(use.name());
-      }
-      keptBefore = kept;
+      choose().forEach(this::warm);
     } catch (RuntimeException | InternalError e) {
       LOG.debug("A file in use cannot be read. The next query of it will have it replaced.", e);
+      recent.clear();
+    }
+    touchedNanos.keySet().retainAll(recent.keySet());
+  }
+
+  private void warm(FileUse use) {
+    Long touched = touchedNanos.get(use.name());
+    if (touched == null || System.nanoTime() - touched > TOUCH_NANOS) {
+      use.counting().load();
+      touchedNanos.put(use.name(), System.nanoTime());
+    }
+    if (touched == null) {
+      // The queries' own mapping would else take a fault for every 16 pages.
+      use.load();
     }
   }
 
-  /** Of the files read since the last round, those that fit and have most reads for their size. */
+  /** Begins a round. Gives those that fit, of the files that are read most for their size. */
   List<FileUse> choose() {
-    Map<String, FileUse> uses = new HashMap<>();
+    round++;
+    recent.values().removeIf(file -> round - file.round > IDLE_ROUNDS);
+    recent.replaceAll((_, file) -> new Recent(file.use.times(FADING), file.round));
     for (FileUse use : newUses.get()) {
-      uses.merge(use.name(), use, (one, other) -> one.plus(other.pages()));
+      recent.merge(
+          use.name(),
+          new Recent(use, round),
+          (before, _) -> new Recent(use.plus(before.use.pages()), round));
     }
-    pagesByName.replaceAll((_, pages) -> FADING * pages);
-    pagesByName.values().removeIf(pages -> pages < 1);
-    uses.replaceAll((name, use) -> use.plus(pagesByName.getOrDefault(name, 0.0)));
-    uses.forEach((name, use) -> pagesByName.put(name, use.pages()));
-
-    List<FileUse> ranked = new ArrayList<>(uses.values());
-    ranked.sort(Comparator.comparingDouble(use -> use.bytes() / use.pages()));
     List<FileUse> chosen = new ArrayList<>();
     long left = room;
-    for (FileUse use : ranked) {
-      if (use.bytes() <= Math.min(left, (long) (use.pages() * BYTES_A_FAULT))) {
+    for (FileUse use : recent.values().stream().map(Recent::use).sorted(BUSIEST_FIRST).toList()) {
+      if (use.bytes() <= Math.min(left, (long) (use.pages() * BYTES_A_READ))) {
         chosen.add(use);
         left -= use.bytes();
       }

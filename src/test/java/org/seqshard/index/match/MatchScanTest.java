@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Pattern;
@@ -33,6 +34,9 @@ import org.seqshard.index.match.LoadedRanges.Track;
 import org.seqshard.index.match.RandomGenomes.Genome;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.index.text.Block;
+import org.seqshard.index.text.FamilyText;
+import org.seqshard.index.text.LaneText;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Measure;
@@ -243,7 +247,36 @@ class MatchScanTest {
             assertEquals(List.of(bin), stored.stream().map(BinText::bin).toList());
             assertArrayEquals(genome.text(bin).gaps(), stored.getFirst().gaps());
             assertArrayEquals(genome.text(bin).bases(), stored.getFirst().bases());
+            ranges.forEach(range -> checkLetters(range, sample, genome.text(bin)));
           }
         });
+  }
+
+  /** Reads a bin in place, in stretches of many lengths. */
+  private static void checkLetters(BinRange range, int sample, BinText text) {
+    Bin bin = text.bin();
+    var expected = new StringBuilder();
+    for (int at = 0; at < bin.textEnd() - bin.textStart(); at++) {
+      expected.append(Bases.letter(Bases.get(text.bases(), at)));
+    }
+    for (int gap = 0; gap < text.gaps().length; gap += 2) {
+      int from = text.gaps()[gap];
+      expected.replace(from, text.gaps()[gap + 1], "N".repeat(text.gaps()[gap + 1] - from));
+    }
+    FamilyText family = range.text().family(bin.key());
+    for (Block block : family.blocks()) {
+      for (int lane = 0; lane < block.size(); lane++) {
+        if (block.has(lane)
+            && block.sample(lane) == sample
+            && block.lanes().ordinal(lane) == bin.ordinal()) {
+          var reader = new LaneText(block, family.dictionary(), lane);
+          var read = new StringBuilder();
+          for (long at = bin.textStart(), step = 1; at < bin.textEnd(); at += step, step += 7) {
+            read.append(reader.letters(at, Math.min(at + step, bin.textEnd())));
+          }
+          assertEquals(expected.toString(), read.toString());
+        }
+      }
+    }
   }
 }

@@ -54,11 +54,13 @@ class WarmFilesTest {
   @Test
   void keepsAFileOnlyWhileItIsInSteadyUse() {
     var warm = new WarmFiles(Long.MAX_VALUE, () -> uses);
-    var few = new FileUse(run(100_000), Part.ALL, 3);
+    var few = new FileUse(run(100_000), Part.ALL, 0.4);
 
     assertEquals(List.of(), round(warm, few));
     assertEquals(List.of(few.name()), round(warm, few, few, few));
-    assertEquals(List.of(few.name()), round(warm, few));
+    for (int idle = 0; idle < WarmFiles.IDLE_ROUNDS; idle++) {
+      assertEquals(List.of(few.name()), round(warm));
+    }
     assertEquals(List.of(), round(warm));
   }
 }
