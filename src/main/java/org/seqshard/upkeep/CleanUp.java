@@ -58,7 +58,7 @@ final class CleanUp {
     this.claims = claims;
     this.surveyor = surveyor;
     this.clock = clock;
-    this.unmapper = new Unmapper(clock);
+    this.unmapper = new Unmapper(store, clock);
     this.notedAt = clock.instant();
   }
 

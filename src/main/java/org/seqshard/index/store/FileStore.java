@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Disk;
@@ -31,6 +32,7 @@ public final class FileStore {
   private final Path folder;
   private final boolean durable;
   private final Map<String, Opening> openings = new ConcurrentHashMap<>();
+  private final List<Runnable> releases = new CopyOnWriteArrayList<>();
 
   /** A file's mappings, two at most, which all its readers share. */
   private static final class Opening {
@@ -221,6 +223,20 @@ public final class FileStore {
       throw new UncheckedIOException(e);
     }
     openings.remove(name);
+  }
+
+  /** Takes an action that drops a cache's references to deleted files. */
+  public void beforeUnmapping(Runnable release) {
+    releases.add(release);
+  }
+
+  /**
+   * Ends the mappings of the deleted files that nobody is reading. Until then a file keeps its
+   * content and its space, and in a heap that never fills that could be for good.
+   */
+  public void unmapDeleted() {
+    releases.forEach(Runnable::run);
+    MappingBudget.collectGarbage();
   }
 
   public Path path(String name) {

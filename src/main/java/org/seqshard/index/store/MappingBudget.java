@@ -74,9 +74,13 @@ final class MappingBudget {
     leastSinceCollection = Math.min(leastSinceCollection, taken);
   }
 
-  private void collect() {
-    // Nodes run with ExplicitGCInvokesConcurrent, so only this thread waits.
+  /** Nodes run with ExplicitGCInvokesConcurrent, so only this thread waits. */
+  static void collectGarbage() {
     System.gc();
+  }
+
+  private void collect() {
+    collectGarbage();
     synchronized (this) {
       collecting = false;
     }

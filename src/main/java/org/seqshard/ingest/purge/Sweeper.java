@@ -46,6 +46,7 @@ public final class Sweeper {
       old.removeIf(name -> !store.has(name));
       boolean records = catalog.holdsPurgedRecords();
       if ((old.isEmpty() && !records) || waited >= task.getWaitSeconds()) {
+        store.unmapDeleted();
         return SweepResult.newBuilder().setOldFiles(old.size()).setOldRecords(records).build();
       }
       Tries.pause(LOOK_EVERY);

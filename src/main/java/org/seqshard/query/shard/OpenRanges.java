@@ -26,6 +26,7 @@ final class OpenRanges {
 
   OpenRanges(FileStore store) {
     this.store = store;
+    store.beforeUnmapping(() -> bySet.asMap().values().removeIf(range -> !range.intact()));
   }
 
   /** The ranges that can be read here. The others are noted in the reply. */

@@ -6,7 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.ingest.LoadCluster;
@@ -80,6 +85,27 @@ class PurgeTest {
     assertEquals(ErrorCode.UPLOAD_LOST, lost.code());
     cluster.nodes.getLast().kill();
     assertTrue(loads.verifyPurge(0).problems().getFirst().contains(cluster.nodes.getLast().name));
+  }
+
+  @Test
+  void deletedFilesThatQueriesHaveReadAreUnmapped() {
+    cluster.assertHoldsExactly(COHORT.samples(0, 2));
+    purge(false);
+    cleanUp();
+
+    assertEquals(List.of(), loads.verifyPurge(0).problems());
+
+    assertTrue(Patience.await(Duration.ofSeconds(20), () -> !mapsDeletedFiles()));
+  }
+
+  private boolean mapsDeletedFiles() {
+    try (var mappings = Files.lines(Path.of("/proc/self/maps"))) {
+      return mappings
+          .filter(line -> line.endsWith("(deleted)"))
+          .anyMatch(line -> cluster.nodes.stream().anyMatch(node -> line.contains(node.store.folder() + "/")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
