@@ -102,7 +102,10 @@ class PurgeTest {
     try (var mappings = Files.lines(Path.of("/proc/self/maps"))) {
       return mappings
           .filter(line -> line.endsWith("(deleted)"))
-          .anyMatch(line -> cluster.nodes.stream().anyMatch(node -> line.contains(node.store.folder() + "/")));
+          .anyMatch(
+              line ->
+                  cluster.nodes.stream()
+                      .anyMatch(node -> line.contains(node.store.folder() + "/")));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
