@@ -22,13 +22,11 @@ import org.seqshard.common.SeqshardException;
 final class Destinations {
   private static final Duration AVOIDED_FOR = Duration.ofSeconds(30);
 
-  /**
-   * Over the sender's link. More would make the first later, and one alone may be slow to take it.
-   */
-  private static final int FIRST_SENT_AT_ONCE = 2;
+  /** Over the sender's link. Nodes that serve queries take a sixth of it each. */
+  private static final int FIRST_SENT_AT_ONCE = 4;
 
   /** The same once deltas need that link too. */
-  private static final int LATER_SENT_AT_ONCE = 1;
+  private static final int LATER_SENT_AT_ONCE = 2;
 
   /** While many more nodes are getting the template, further genomes wait for those. */
   private static final int EARLY_GENOMES_A_NODE = 2;
@@ -202,7 +200,8 @@ final class Destinations {
   private Optional<Destination> choose(SenderTemplate template) {
     List<Destination> holders = holders(template);
     if (holders.isEmpty()) {
-      return newHolder(template).filter(_ -> sending < FIRST_SENT_AT_ONCE);
+      return newHolder(template)
+          .filter(_ -> sending < Math.clamp(mostHolders / 4, 2, FIRST_SENT_AT_ONCE));
     }
     boolean early = arriving(template) > holders.size() / 2;
     return Optional.of(holders.getFirst()).filter(d -> !early || d.running < EARLY_GENOMES_A_NODE);

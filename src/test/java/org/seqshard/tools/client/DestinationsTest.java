@@ -49,6 +49,6 @@ class DestinationsTest {
             .filter(t -> t.isPresent())
             .count();
 
-    assertEquals(3 + 1, spreading, "one from each holder, and one from the sender");
+    assertEquals(3 + 2, spreading, "one from each holder, and two from the sender");
   }
 }
