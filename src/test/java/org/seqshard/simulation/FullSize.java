@@ -6,16 +6,17 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Prints what the simulation gives for copies of 100 nodes. The arguments are a seed, the nodes,
- * and "tail" or rates.
+ * Prints what the simulation gives for copies of 133 shared cores. The arguments are a seed, the
+ * nodes, and "tail" or rates.
  */
 public final class FullSize {
   private FullSize() {}
 
   public static void main(String[] args) {
     var world = new Simulation(Long.parseLong(args[0]));
-    var cluster = new SimulatedCluster(world, Integer.parseInt(args[1]), 100);
-    var traffic = new Traffic(world, cluster);
+    var cluster = new SimulatedCluster(world, Integer.parseInt(args[1]), 133);
+    cluster.shareCores();
+    var traffic = new Traffic(world, cluster, 28);
     Map<String, Traffic.Report> reports = new LinkedHashMap<>();
     traffic.run(1_000, 20);
     if (args[2].equals("tail")) {

@@ -25,6 +25,8 @@ import org.seqshard.wire.Settings;
 final class SimulatedCluster {
   private static final int VOTERS = 5;
   private static final long COLLECTION_GAP = 3 * SECOND;
+  private static final long STEAL_GAP = 32 * MILLI;
+  private static final long USUAL_STEAL = 2 * MILLI;
   private static final long COMMIT_GAP = 10 * SECOND;
 
   /** A new process is this many times slower, and the excess halves in each such time. */
@@ -73,6 +75,20 @@ final class SimulatedCluster {
                         .setBoot(index + 1L))
             .map(run -> JoinNode.newBuilder().setNode(run))
             .toArray(JoinNode.Builder[]::new));
+  }
+
+  /** Like rented cores: up to 2.5 times slower, and taken away for an eighth of the time. */
+  void shareCores() {
+    for (SimulatedNode node : all) {
+      Machine machine = node.machine();
+      machine.slowDown(world.random().nextDouble(1.2, 2.5));
+      world.atRandom(
+          STEAL_GAP,
+          () -> {
+            machine.pause((long) (USUAL_STEAL * Math.exp(world.random().nextGaussian(0, 1.2))));
+            return !machine.isDead();
+          });
+    }
   }
 
   int ranges() {

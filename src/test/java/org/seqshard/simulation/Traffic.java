@@ -30,6 +30,7 @@ final class Traffic {
   private final Simulation world;
   private final SimulatedCluster cluster;
   private final List<Integer> everyRange;
+  private final int seekCalls;
   private long newestVersion;
 
   /** What became of the censuses that began in one stretch of time. */
@@ -72,6 +73,12 @@ final class Traffic {
   }
 
   Traffic(Simulation world, SimulatedCluster cluster) {
+    this(world, cluster, 6);
+  }
+
+  /** A seek in genes needs up to so many ranges. */
+  Traffic(Simulation world, SimulatedCluster cluster, int seekCalls) {
+    this.seekCalls = seekCalls;
     this.world = world;
     this.cluster = cluster;
     this.everyRange = IntStream.range(0, cluster.ranges()).boxed().toList();
@@ -113,7 +120,7 @@ final class Traffic {
           repeat
               ? new Step(everyRange, genes ? REPEAT_IN_GENES : REPEAT_IN_PROMOTERS)
               : new Step(someRanges(world.random().nextInt(1, 4)), LIGHT_CALL);
-      steps = genes ? List.of(new Step(someRanges(6), LIGHT_CALL), bins) : List.of(bins);
+      steps = genes ? List.of(new Step(someRanges(seekCalls), LIGHT_CALL), bins) : List.of(bins);
     }
 
     private List<Integer> someRanges(int count) {

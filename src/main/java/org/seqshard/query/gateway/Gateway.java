@@ -26,7 +26,7 @@ import org.seqshard.query.shard.ShardService;
 /** This node's way to the shards, with what it knows of their health. Thread-safe. */
 public final class Gateway {
   /** Counts from more nodes than this go through a merge tree. */
-  private static final int MAX_FAN_OUT = 64;
+  static final int MAX_FAN_OUT = 64;
 
   private static final Duration SHORTEST_ROLL_CALL = Duration.ofSeconds(1);
   private static final Duration LONGEST_ROLL_CALL = Duration.ofSeconds(3);

@@ -2,6 +2,7 @@ package org.seqshard.query.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,11 +10,19 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.query.shard.Conversation;
+import org.seqshard.query.shard.Replies;
 import org.seqshard.simulation.Machine;
+import org.seqshard.wire.PartialSumGrpc;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeRead;
+import org.seqshard.wire.ScanWork;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
 import org.seqshard.wire.ShardReply;
 import org.seqshard.wire.ShardRequest;
 
@@ -34,6 +43,32 @@ public final class SimulatedGateway {
     this.shard = new SimulatedShard(machine);
     this.connectAhead = new ConnectAhead(machine);
     machine.serve(shard);
+    machine.serve(new Delegate());
+  }
+
+  /** An inner node of the merge tree. */
+  private final class Delegate extends PartialSumGrpc.PartialSumImplBase {
+    @Override
+    public StreamObserver<ShardAsk> gather(StreamObserver<ShardAnswer> answers) {
+      return new Conversation(answers, Rumours.NONE, this::sum);
+    }
+
+    private void sum(ShardRequest request, Replies replies) {
+      List<Integer> ranges = request.getRangesList().stream().map(RangeRead::getRange).toList();
+      var reply = ShardReply.newBuilder();
+      replies.serve(
+          end ->
+              scatter(
+                  ranges,
+                  request.getRangeNanos(),
+                  context(Integer.MAX_VALUE, replies.cancellation(), _ -> {}),
+                  () -> {
+                    reply.addAllRanges(ranges);
+                    end.run();
+                  },
+                  _ -> end.run()),
+          reply::build);
+    }
   }
 
   /** For each range, its replicas in this gateway's order. */
@@ -68,19 +103,31 @@ public final class SimulatedGateway {
       Account account,
       Runnable then,
       Consumer<SeqshardException> failed) {
+    var context = context(Gateway.MAX_FAN_OUT, new Cancellation(), account);
+    scatter(ranges, rangeNanos, context, then, failed);
+  }
+
+  private void scatter(
+      List<Integer> ranges,
+      long rangeNanos,
+      Scatter.Context context,
+      Runnable then,
+      Consumer<SeqshardException> failed) {
+    var count = ScanWork.newBuilder().setCombine(true);
     var work =
         new RangeWork(
-            ShardRequest.newBuilder().setRangeNanos(rangeNanos).build(),
+            ShardRequest.newBuilder().setScan(count).setRangeNanos(rangeNanos).build(),
             ranges.stream().map(routes::get).map(NeededRange::whole).toList());
-    var context =
-        new Scatter.Context(
-            shared,
-            Integer.MAX_VALUE,
-            new Cancellation(),
-            account::queued,
-            missing ->
-                new SeqshardException(ErrorCode.RANGES_UNAVAILABLE, missing.size() + " ranges"));
     new Run(new Scatter(work, context), ranges, then, failed).step();
+  }
+
+  private Scatter.Context context(int maxFanOut, Cancellation cancellation, Account account) {
+    return new Scatter.Context(
+        shared,
+        maxFanOut,
+        cancellation,
+        account::queued,
+        missing -> new SeqshardException(ErrorCode.RANGES_UNAVAILABLE, missing.size() + " ranges"));
   }
 
   /** Does for a scatter what its query's thread would. */
