@@ -33,7 +33,7 @@ import org.seqshard.query.gateway.Gateway;
 import org.seqshard.query.shard.ShardService;
 import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
-import org.seqshard.server.admission.Carriers;
+import org.seqshard.server.admission.CarrierThreads;
 import org.seqshard.server.http.HttpService;
 import org.seqshard.server.http.Route;
 import org.seqshard.server.routes.Activities;
@@ -78,7 +78,7 @@ public final class Node implements Closeable {
 
   /** Opens the port for other nodes. Clients are served once it has {@link #join joined}. */
   public static Node start(NodeSetup setup) throws IOException {
-    Carriers.startAll();
+    CarrierThreads.startAll();
     Closer parts = Closer.create();
     try {
       return new Node(setup, parts);
@@ -117,7 +117,7 @@ public final class Node implements Closeable {
         new Admission(
             Runtime.getRuntime().availableProcessors(),
             () -> catalog.current().nodes().size(),
-            Carriers::areCrowded,
+            CarrierThreads::areCrowded,
             System::nanoTime);
     var activities =
         new Activities(

@@ -9,7 +9,7 @@ import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.query.gateway.SimulatedGateway;
 import org.seqshard.server.admission.Admission;
-import org.seqshard.server.admission.Ticket;
+import org.seqshard.server.admission.LaneTicket;
 
 /** Takes a query through admission, a lease and its scatters, as the query route does. */
 record SimulatedNode(
@@ -48,7 +48,7 @@ record SimulatedNode(
 
   private final class Run {
     private final Query query;
-    private final Ticket ticket;
+    private final LaneTicket ticket;
     private long version;
 
     Run(Query query) {

@@ -42,19 +42,19 @@ final class BlockSieve {
     }
   }
 
-  private boolean liesOutside(Block block) {
+  private boolean liesOutside(RegionBlock block) {
     Extent limits = extent.forLengthsUpTo(block.length.most());
     PackedColumn binStart = block.bins().start;
     return limits.maxStart() < binStart.least() + block.startInBin.least()
         || limits.minStart() > binStart.most() + block.startInBin.most();
   }
 
-  private boolean lacksNames(Block block) {
+  private boolean lacksNames(RegionBlock block) {
     return block.pool.bytes() < NumberedName.END_OFFSET
         && !(block.pool.hasAny(stems, longestNameBytes) && block.hasNameNumber(numbers));
   }
 
-  boolean rejects(Block block) {
+  boolean rejects(RegionBlock block) {
     return (limitsPlaces && liesOutside(block))
         || (chroms != null && !block.bins().chroms.hasAny(chroms, Integer.MAX_VALUE))
         || (limitsNames && lacksNames(block));

@@ -11,7 +11,7 @@ final class FileCursor implements ListCursor {
   private final int high;
   private final Retained retained;
   private final RegionList list = new RegionList();
-  private @Nullable Block opened;
+  private @Nullable RegionBlock opened;
   private int nextList;
   private int nextRegion;
 
@@ -26,7 +26,7 @@ final class FileCursor implements ListCursor {
   public @Nullable ListHead nextList() {
     for (; blocks.family() < high; blocks.next()) {
       if (opened == null) {
-        opened = new Block(blocks.entry());
+        opened = new RegionBlock(blocks.entry());
         nextList = 0;
       }
       while (nextList < opened.lists) {
@@ -43,7 +43,7 @@ final class FileCursor implements ListCursor {
 
   @Override
   public void addTo(RegionWriter writer, ListHead head) {
-    Block block = list.block();
+    RegionBlock block = list.block();
     if (nextList == 1 && RegionWriter.isFull(block) && retainsAll(block)) {
       writer.copy(head.key(), block);
       nextList = block.lists;
@@ -52,7 +52,7 @@ final class FileCursor implements ListCursor {
     }
   }
 
-  private boolean retainsAll(Block block) {
+  private boolean retainsAll(RegionBlock block) {
     BinTable bins = block.bins();
     return IntStream.range(0, block.lists)
         .allMatch(

@@ -18,7 +18,7 @@ final class RegionJoin {
   private final boolean stranded;
   private final PairCounter counter;
   private final ListOutput out;
-  private final Pace pace;
+  private final CancellationChecks checks;
   private int[] partners = {};
 
   RegionJoin(Fit fit, ListOutput out, Cancellation cancellation) {
@@ -27,7 +27,7 @@ final class RegionJoin {
     this.stranded = fit.getStrands() != Fit.Strands.ANY;
     this.counter = new PairCounter(fit);
     this.out = out;
-    this.pace = new Pace(cancellation);
+    this.checks = new CancellationChecks(cancellation);
   }
 
   void run(UnpackedLists left, UnpackedLists right) {
@@ -89,7 +89,7 @@ final class RegionJoin {
         }
         b++;
       }
-      pace.pass(leftEnd - a + rightEnd - b);
+      checks.pass(leftEnd - a + rightEnd - b);
     }
   }
 

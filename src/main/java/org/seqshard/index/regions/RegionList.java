@@ -16,7 +16,7 @@ public final class RegionList {
   /** Up to this size, reading a list from its front beats a binary search. */
   private static final int SHORT_LIST = 8;
 
-  private Block block;
+  private RegionBlock block;
   private BinTable bins;
   private int index;
   private int first;
@@ -26,7 +26,7 @@ public final class RegionList {
   @SuppressWarnings("NullAway.Init") // A view is moved to a list before anything is read.
   RegionList() {}
 
-  void moveTo(Block block, int index) {
+  void moveTo(RegionBlock block, int index) {
     if (this.block != block) {
       this.block = block;
       this.bins = block.bins();
@@ -91,7 +91,7 @@ public final class RegionList {
     return block.beyond(number, index);
   }
 
-  Block block() {
+  RegionBlock block() {
     return block;
   }
 

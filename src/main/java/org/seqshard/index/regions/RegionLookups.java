@@ -61,7 +61,7 @@ public final class RegionLookups {
         .toList();
   }
 
-  private TrackLists track(String name, Predicate<Block> isUseless) {
+  private TrackLists track(String name, Predicate<RegionBlock> isUseless) {
     TrackChoice choice =
         scan.getTracksList().stream()
             .filter(candidate -> candidate.getTrack().equals(name))

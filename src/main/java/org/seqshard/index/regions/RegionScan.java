@@ -84,14 +84,14 @@ public final class RegionScan {
   private void read(int family, UnpackedLists left) {
     cancellation.check();
     for (int number = 0; number < left.track.enter(family); number++) {
-      Block block = left.track.block(number, 0, Integer.MAX_VALUE);
+      RegionBlock block = left.track.block(number, 0, Integer.MAX_VALUE);
       if (block != null && block.regions > 0 && (join == null || hasPartners(family, block))) {
         read(family, left, block);
       }
     }
   }
 
-  private void read(int family, UnpackedLists left, Block block) {
+  private void read(int family, UnpackedLists left, RegionBlock block) {
     int first = samples.nextSetBit(block.firstSample);
     while (first >= 0 && first <= block.lastSample) {
       cancellation.check();
@@ -106,10 +106,10 @@ public final class RegionScan {
     }
   }
 
-  private boolean hasPartners(int family, Block left) {
+  private boolean hasPartners(int family, RegionBlock left) {
     for (UnpackedLists right : rights) {
       for (int number = 0; number < right.track.enter(family); number++) {
-        Block block = right.track.block(number, left.firstSample, left.lastSample);
+        RegionBlock block = right.track.block(number, left.firstSample, left.lastSample);
         if (block != null && block.regions > 0) {
           return true;
         }
@@ -118,7 +118,7 @@ public final class RegionScan {
     return false;
   }
 
-  private int lastOfRun(int first, Block block) {
+  private int lastOfRun(int first, RegionBlock block) {
     int limit = Math.min(block.lastSample, first + MAX_RUN_SAMPLES - 1);
     int last = first;
     while (true) {
@@ -131,10 +131,10 @@ public final class RegionScan {
   }
 
   private void join(
-      int family, UnpackedLists left, Block leftBlock, int first, int last, RegionJoin join) {
+      int family, UnpackedLists left, RegionBlock leftBlock, int first, int last, RegionJoin join) {
     for (UnpackedLists right : rights) {
       for (int number = 0; number < right.track.enter(family); number++) {
-        Block block = right.track.block(number, first, last);
+        RegionBlock block = right.track.block(number, first, last);
         if (block == null) {
           continue;
         }

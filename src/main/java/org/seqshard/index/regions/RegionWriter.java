@@ -52,9 +52,9 @@ public final class RegionWriter {
 
   private final FileOutput out;
   private final SectionWriter sections;
-  private final LongArrayList[] details = columns(Block.DETAIL_COLUMNS);
+  private final LongArrayList[] details = columns(RegionBlock.DETAIL_COLUMNS);
   private final LongArrayList[] beyond = columns(FarRegions.COLUMNS);
-  private final LongArrayList[] regions = columns(Block.REGION_COLUMNS);
+  private final LongArrayList[] regions = columns(RegionBlock.REGION_COLUMNS);
   private final LongArrayList[] bins = columns(BinTable.COLUMNS);
   private final LongArrayList sizes = new LongArrayList();
   private final ByteWriter chroms = new ByteWriter();
@@ -92,8 +92,8 @@ public final class RegionWriter {
       StoredRegion region = cursor.nextRegion();
       append(
           regions, region.start() - place.start(), region.end() - region.start(), region.strand());
-      pool.addName(region.name(), details[StoredRegion.NAME], details[Block.NAME_NUMBER]);
-      for (int field = StoredRegion.NAME + 1; field < Block.NAME_NUMBER; field++) {
+      pool.addName(region.name(), details[StoredRegion.NAME], details[RegionBlock.NAME_NUMBER]);
+      for (int field = StoredRegion.NAME + 1; field < RegionBlock.NAME_NUMBER; field++) {
         details[field].add(pool.add(region.details()[field]));
       }
     }
@@ -132,14 +132,14 @@ public final class RegionWriter {
   }
 
   /** Whether a block would gain too little from more lists to be worth writing anew. */
-  static boolean isFull(Block block) {
+  static boolean isFull(RegionBlock block) {
     return block.lists >= BLOCK_LISTS / 2 || block.regions >= BLOCK_REGIONS / 2;
   }
 
   /** Adds a block as it is. The key is that of its first list. */
-  void copy(ListHead.Key key, Block block) {
+  void copy(ListHead.Key key, RegionBlock block) {
     endBlock();
-    Block.Parts parts = block.parts();
+    RegionBlock.Parts parts = block.parts();
     long poolAt = out.position();
     out.write(parts.pool());
     finishBlock(key, block.lastSample, block.lists, block.regions, poolAt, parts);
@@ -165,7 +165,7 @@ public final class RegionWriter {
     int listCount = sizes.size();
     int regionCount = regions[0].size();
     var parts =
-        new Block.Parts(
+        new RegionBlock.Parts(
             MemorySegment.NULL,
             take(MemorySegment.NULL, details),
             take(MemorySegment.NULL, beyond),
@@ -184,7 +184,7 @@ public final class RegionWriter {
 
   /** Writes all that follows a block's pool. */
   private void finishBlock(
-      ListHead.Key key, int last, int listCount, int regionCount, long poolAt, Block.Parts parts) {
+      ListHead.Key key, int last, int listCount, int regionCount, long poolAt, RegionBlock.Parts parts) {
     bytes
         .clear()
         .number(listCount)

@@ -20,8 +20,8 @@ final class TrackLists {
   private final List<BlockCursor> cursors;
   private final TrackChoice choice;
   private final BitSet samples;
-  private final Pace pace;
-  private final Predicate<Block> isUseless;
+  private final CancellationChecks checks;
+  private final Predicate<RegionBlock> isUseless;
   private final RegionList list = new RegionList();
 
   private final IntObjectHashMap<BitSet> holdersByGeneration = new IntObjectHashMap<>();
@@ -32,7 +32,7 @@ final class TrackLists {
   private final List<BlockEntry> entries = new ArrayList<>();
 
   /** By entry; null until it is opened, and if it is useless. */
-  private @Nullable Block[] blocks = {};
+  private @Nullable RegionBlock[] blocks = {};
 
   private final BitSet opened = new BitSet();
 
@@ -45,9 +45,9 @@ final class TrackLists {
       RegionIndex index,
       TrackChoice choice,
       BitSet samples,
-      Predicate<Block> isUseless,
+      Predicate<RegionBlock> isUseless,
       Cancellation cancellation) {
-    this.pace = new Pace(cancellation);
+    this.checks = new CancellationChecks(cancellation);
     this.cursors =
         index.cursors(
             section ->
@@ -89,7 +89,7 @@ final class TrackLists {
           }
         }
       }
-      blocks = new Block[entries.size()];
+      blocks = new RegionBlock[entries.size()];
       opened.clear();
       sample = -1;
     }
@@ -97,14 +97,14 @@ final class TrackLists {
   }
 
   /** One of the family's blocks, unless it is useless or has none of these samples. */
-  @Nullable Block block(int number, int firstSample, int lastSample) {
+  @Nullable RegionBlock block(int number, int firstSample, int lastSample) {
     BlockEntry entry = entries.get(number);
     if (lastSample < entry.firstSample() || firstSample > entry.lastSample()) {
       return null;
     }
     if (!opened.get(number)) {
       opened.set(number);
-      var block = new Block(entry);
+      var block = new RegionBlock(entry);
       blocks[number] = isUseless.test(block) ? null : block;
     }
     return blocks[number];
@@ -119,13 +119,13 @@ final class TrackLists {
       found = find();
       visit++;
     }
-    pace.pass(found ? 1 + list.size() : 1);
+    checks.pass(found ? 1 + list.size() : 1);
     return found ? list : null;
   }
 
   void forEach(int family, int firstSample, int lastSample, Consumer<RegionList> visitor) {
     for (int number = 0; number < enter(family); number++) {
-      Block block = block(number, firstSample, lastSample);
+      RegionBlock block = block(number, firstSample, lastSample);
       for (int i = 0; block != null && i < block.lists; i++) {
         if (shows(block.bins().sample(i), (int) block.bins().generation.get(i))) {
           list.moveTo(block, i);
@@ -142,7 +142,7 @@ final class TrackLists {
 
   private boolean find() {
     for (int number = 0; number < blocks.length; number++) {
-      Block block = block(number, sample, sample);
+      RegionBlock block = block(number, sample, sample);
       if (block == null) {
         continue;
       }

@@ -32,7 +32,7 @@ final class UnpackedLists {
 
   private boolean readsAll;
   private byte[] verdicts = {};
-  private Block block;
+  private RegionBlock block;
   private BinTable bins;
   private int firstList;
   private int firstRegion;
@@ -46,7 +46,7 @@ final class UnpackedLists {
   }
 
   /** Takes the lists of the samples from firstSample to lastSample. */
-  void load(Block block, int firstSample, int lastSample) {
+  void load(RegionBlock block, int firstSample, int lastSample) {
     BinTable bins = block.bins();
     firstList = block.firstListFrom(firstSample);
     lists = block.firstListFrom(lastSample + 1) - firstList;
@@ -59,7 +59,7 @@ final class UnpackedLists {
   }
 
   /** Like {@link #load}, for a block that has the same bins as that of another run. */
-  void loadBeside(UnpackedLists other, Block block, int firstSample, int lastSample) {
+  void loadBeside(UnpackedLists other, RegionBlock block, int firstSample, int lastSample) {
     firstList = other.firstList;
     lists = other.lists;
     samples = other.samples;
@@ -67,7 +67,7 @@ final class UnpackedLists {
     loadRegions(block, other.bins, firstSample, lastSample);
   }
 
-  private void loadRegions(Block block, BinTable bins, int firstSample, int lastSample) {
+  private void loadRegions(RegionBlock block, BinTable bins, int firstSample, int lastSample) {
     this.block = block;
     this.bins = bins;
     rowList = -1;

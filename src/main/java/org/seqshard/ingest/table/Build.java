@@ -33,7 +33,7 @@ public final class Build {
   private final World world;
   private final boolean anew;
   private final Map<Long, Set<String>> recalled;
-  private final Lanes builders;
+  private final OpenOrders builders;
   private final Copying copying;
   private final Map<Range, Row> rows = new LinkedHashMap<>();
 
@@ -56,7 +56,7 @@ public final class Build {
     this.world = world;
     this.anew = anew;
     this.recalled = recalled;
-    this.builders = new Lanes(world, work);
+    this.builders = new OpenOrders(world, work);
     this.copying = new Copying(world, work);
     this.crew = new Crew(world);
     this.lookedNanos = world.nanos();

@@ -44,10 +44,10 @@ final class Copying {
   private final long work;
 
   /** Apart, so that a stage never waits for copies that only the commit needs. */
-  private final Lanes keeps;
+  private final OpenOrders keeps;
 
-  private final Lanes copies;
-  private final Lanes spreads;
+  private final OpenOrders copies;
+  private final OpenOrders spreads;
 
   enum State {
     DONE,
@@ -58,9 +58,9 @@ final class Copying {
   Copying(World world, long work) {
     this.world = world;
     this.work = work;
-    this.keeps = new Lanes(world, work);
-    this.copies = new Lanes(world, work);
-    this.spreads = new Lanes(world, work);
+    this.keeps = new OpenOrders(world, work);
+    this.copies = new OpenOrders(world, work);
+    this.spreads = new OpenOrders(world, work);
   }
 
   /** Sees to it that two nodes have all of the output, staged files included. */
@@ -187,10 +187,10 @@ final class Copying {
     return stuck ? State.UNDER_WAY : State.HOPELESS;
   }
 
-  private void copy(Lanes lanes, Holder node, Order.Builder order, Output output, Runnable then) {
+  private void copy(OpenOrders orders, Holder node, Order.Builder order, Output output, Runnable then) {
     int sources = output.holders.size();
     output.copying.add(node);
-    lanes.send(
+    orders.send(
         node,
         order,
         bytes(order.getInputs().getFilesList()),
@@ -259,8 +259,8 @@ final class Copying {
     return isStuck(keeps, node) || isStuck(copies, node);
   }
 
-  private static boolean isStuck(Lanes lanes, Holder node) {
-    return lanes.isStuck(node, SLACK, SLOWEST_NANOS_A_BYTE);
+  private static boolean isStuck(OpenOrders orders, Holder node) {
+    return orders.isStuck(node, SLACK, SLOWEST_NANOS_A_BYTE);
   }
 
   private static long bytes(List<FileRef> files) {

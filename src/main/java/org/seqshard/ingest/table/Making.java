@@ -40,7 +40,7 @@ import org.seqshard.wire.TaskResult;
  */
 final class Making {
   private final World world;
-  private final Lanes lanes;
+  private final OpenOrders orders;
   private final Copying copying;
   private final ByteString stage;
   private final boolean shuffles;
@@ -84,14 +84,14 @@ final class Making {
    */
   Making(
       World world,
-      Lanes lanes,
+      OpenOrders orders,
       Copying copying,
       Stage stage,
       Map<Row, Long> keys,
       Map<Long, Set<String>> recalled,
       Crew crew) {
     this.world = world;
-    this.lanes = lanes;
+    this.orders = orders;
     this.copying = copying;
     this.stage = PackedStages.pack(stage);
     this.shuffles = stage.getStagedCount() > 0;
@@ -184,7 +184,7 @@ final class Making {
   }
 
   private boolean hasRoom(Holder node, Crew crew, int extraOrders) {
-    return lanes.open(node) < crew.threads(node.getNode()) + extraOrders;
+    return orders.open(node) < crew.threads(node.getNode()) + extraOrders;
   }
 
   private boolean start(Task task, Crew crew, int extraOrders) {
@@ -200,7 +200,7 @@ final class Making {
             .min(
                 Comparator.<Holder, Boolean>comparing(copying::isStuck)
                     .thenComparingDouble(
-                        node -> (double) lanes.open(node) / crew.threads(node.getNode()))
+                        node -> (double) orders.open(node) / crew.threads(node.getNode()))
                     .thenComparing(node -> !task.before.keepers.contains(node))
                     .thenComparing(Holder::getNode, crew.placement.asBuilders(task.row.range)));
     builder.ifPresent(node -> send(task, node, crew, true));
@@ -248,7 +248,7 @@ final class Making {
     long started = world.nanos();
     task.startedNanos = started;
     task.running.add(node);
-    lanes.send(
+    orders.send(
         node,
         order,
         0,
@@ -277,7 +277,7 @@ final class Making {
   /** Frees the node's thread. If the order is lost, the task only runs to its end. */
   private void drop(Task task, Holder node) {
     task.dropped.add(node);
-    lanes.send(node, Order.newBuilder().setKey(task.key).setDrop(true), 0, _ -> {}, _ -> {});
+    orders.send(node, Order.newBuilder().setKey(task.key).setDrop(true), 0, _ -> {}, _ -> {});
   }
 
   private static void made(Task task, Holder node, TaskResult result) {

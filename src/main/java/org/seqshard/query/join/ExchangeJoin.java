@@ -15,7 +15,7 @@ import org.seqshard.wire.Scan;
 
 /** A join at any distance: one side is indexed on disk, and each row of the other looks it up. */
 final class ExchangeJoin implements RowSource {
-  private final Workspace workspace;
+  private final JoinWorkspace workspace;
   private final boolean keepsRight;
   private final FitWindow window;
   private final LocusIndex kept;
@@ -25,7 +25,7 @@ final class ExchangeJoin implements RowSource {
   private final NamedColumns names;
   private boolean ended;
 
-  private ExchangeJoin(Scan scan, Workspace workspace) {
+  private ExchangeJoin(Scan scan, JoinWorkspace workspace) {
     var plan = ExchangePlan.of(scan, workspace.shards().dataset());
     this.workspace = workspace;
     this.keepsRight = plan.keepsRight();
@@ -43,7 +43,7 @@ final class ExchangeJoin implements RowSource {
     }
   }
 
-  static RowSource run(Scan scan, Workspace workspace) {
+  static RowSource run(Scan scan, JoinWorkspace workspace) {
     var pairs = new ExchangeJoin(scan, workspace);
     return scan.getMeasuresCount() == 0
         ? pairs

@@ -15,7 +15,7 @@ import org.seqshard.wire.Field;
 
 /** Steps through a side's rows as they stream in from the shards. */
 final class FetchedRows extends Row implements AutoCloseable {
-  private final Workspace workspace;
+  private final JoinWorkspace workspace;
   private final Dataset dataset;
   private final List<Field> extras;
   private final int motifColumn;
@@ -25,7 +25,7 @@ final class FetchedRows extends Row implements AutoCloseable {
   private RowBatch batch = new RowBatch(0, List.of());
   private int row;
 
-  FetchedRows(Side side, Workspace workspace) {
+  FetchedRows(Side side, JoinWorkspace workspace) {
     this.workspace = workspace;
     this.dataset = workspace.shards().dataset();
     this.extras = side.extras();

@@ -21,18 +21,18 @@ public final class Loci implements LocusEngine {
   /** Keeps one query's temporary files to some 10 GB. */
   private static final long MAX_ROWS = 100_000_000;
 
-  private final Workspace workspace;
+  private final JoinWorkspace workspace;
   private final int halo;
   private final TrackCache tracks;
 
   public Loci(
       Engine shards, int halo, Path scratch, Cancellation cancellation, FamilyFinder families) {
     this(
-        new Workspace(new NarrowingEngine(shards, families), scratch, cancellation, MAX_ROWS),
+        new JoinWorkspace(new NarrowingEngine(shards, families), scratch, cancellation, MAX_ROWS),
         halo);
   }
 
-  Loci(Workspace workspace, int halo) {
+  Loci(JoinWorkspace workspace, int halo) {
     this.workspace = workspace;
     this.halo = halo;
     this.tracks = new TrackCache(workspace);

@@ -54,7 +54,7 @@ final class LocusIndex implements AutoCloseable {
   private long limit;
   private long next = NONE;
 
-  private LocusIndex(Side side, Workspace workspace) {
+  private LocusIndex(Side side, JoinWorkspace workspace) {
     this.contigFile = new Spill(workspace.scratch());
     this.entryFile = new Spill(workspace.scratch());
     this.rowFile = new Spill(workspace.scratch());
@@ -62,7 +62,7 @@ final class LocusIndex implements AutoCloseable {
   }
 
   /** Fetches all of the side's rows, and shows each to the observer. */
-  static LocusIndex load(Side side, Workspace workspace, Consumer<Row> observer) {
+  static LocusIndex load(Side side, JoinWorkspace workspace, Consumer<Row> observer) {
     var index = new LocusIndex(side, workspace);
     try (var sorter = new RecordSorter(workspace.scratch());
         var row = new FetchedRows(side, workspace)) {
@@ -93,7 +93,7 @@ final class LocusIndex implements AutoCloseable {
     return (long) row.sample << Integer.SIZE | Integer.toUnsignedLong(row.chrom.hashCode());
   }
 
-  private void write(RecordSorter.Cursor sorted, Workspace workspace) {
+  private void write(RecordSorter.Cursor sorted, JoinWorkspace workspace) {
     // The entries that a later one may still link to, as pairs of place and end.
     var open = new LongStack();
     long[] entry = new long[CELLS];

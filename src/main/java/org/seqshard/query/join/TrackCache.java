@@ -38,7 +38,7 @@ final class TrackCache implements AutoCloseable {
           .thenComparing(Region::name, Comparator.nullsFirst(Comparator.naturalOrder()))
           .thenComparing(Region::type, Comparator.nullsFirst(Comparator.naturalOrder()));
 
-  private final Workspace workspace;
+  private final JoinWorkspace workspace;
   private final Dataset dataset;
   private final Map<Selection, List<Fetch>> fetches = new HashMap<>();
 
@@ -47,7 +47,7 @@ final class TrackCache implements AutoCloseable {
 
   private record Fetch(BitSet samples, LocusIndex index) {}
 
-  TrackCache(Workspace workspace) {
+  TrackCache(JoinWorkspace workspace) {
     this.workspace = workspace;
     this.dataset = workspace.shards().dataset();
   }

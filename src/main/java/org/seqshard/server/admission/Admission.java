@@ -48,7 +48,7 @@ public final class Admission {
   private final IntSupplier nodes;
   private final LongSupplier clock;
   private final AtomicLong lastId = new AtomicLong();
-  private final Map<Long, Ticket> tickets = new ConcurrentHashMap<>();
+  private final Map<Long, LaneTicket> tickets = new ConcurrentHashMap<>();
 
   /** The lanes, in the order in which a query moves through them. */
   enum Weight {
@@ -58,7 +58,7 @@ public final class Admission {
   }
 
   /**
-   * For a node of so many cores, in a cluster of so many nodes. See {@link Carriers#areCrowded}.
+   * For a node of so many cores, in a cluster of so many nodes. See {@link CarrierThreads#areCrowded}.
    */
   public Admission(int cores, IntSupplier nodes, BooleanSupplier crowded, LongSupplier nanoClock) {
     this(nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
@@ -105,8 +105,8 @@ public final class Admission {
   }
 
   /** Waits for a light place. Throws OVERLOADED if there is none to be had. */
-  public Ticket admit(String user, Cancellation cancellation) {
-    Ticket ticket = ask(user, cancellation);
+  public LaneTicket admit(String user, Cancellation cancellation) {
+    LaneTicket ticket = ask(user, cancellation);
     try {
       ticket.await();
     } catch (RuntimeException e) {
@@ -117,9 +117,9 @@ public final class Admission {
     return ticket;
   }
 
-  /** Like {@link #admit}, but leaves the waiting for {@link Ticket#place} to the caller. */
-  public Ticket ask(String user, Cancellation cancellation) {
-    return new Ticket(lastId.incrementAndGet(), user, cancellation, this);
+  /** Like {@link #admit}, but leaves the waiting for {@link LaneTicket#place} to the caller. */
+  public LaneTicket ask(String user, Cancellation cancellation) {
+    return new LaneTicket(lastId.incrementAndGet(), user, cancellation, this);
   }
 
   Weight weightOf(double cpuNanos) {
@@ -151,11 +151,11 @@ public final class Admission {
   }
 
   /** The oldest first. */
-  public List<Ticket> tickets() {
-    return tickets.values().stream().sorted(Comparator.comparingLong(Ticket::id)).toList();
+  public List<LaneTicket> tickets() {
+    return tickets.values().stream().sorted(Comparator.comparingLong(LaneTicket::id)).toList();
   }
 
-  public Optional<Ticket> ticket(long id) {
+  public Optional<LaneTicket> ticket(long id) {
     return Optional.ofNullable(tickets.get(id));
   }
 }

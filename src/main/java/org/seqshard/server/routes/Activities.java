@@ -13,7 +13,7 @@ import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.admission.Admission;
-import org.seqshard.server.admission.Ticket;
+import org.seqshard.server.admission.LaneTicket;
 import org.seqshard.wire.ActivityGrpc;
 import org.seqshard.wire.ActivityReport;
 import org.seqshard.wire.ActivityRequest;
@@ -78,7 +78,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
 
   private ActivityReport reportNow() {
     var report = ActivityReport.newBuilder().addAllTasks(tasks.get());
-    for (Ticket ticket : admission.tickets()) {
+    for (LaneTicket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()
           .setId(ticket.id())

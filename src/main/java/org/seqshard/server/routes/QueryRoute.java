@@ -28,7 +28,7 @@ import org.seqshard.query.gateway.Search;
 import org.seqshard.query.sql.Query;
 import org.seqshard.query.sql.Sql;
 import org.seqshard.server.admission.Admission;
-import org.seqshard.server.admission.Ticket;
+import org.seqshard.server.admission.LaneTicket;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -56,7 +56,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    try (Ticket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
+    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
       Query query = parse(wholeBody(start, exchange, ticket));
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
@@ -77,7 +77,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     }
   }
 
-  private static byte[] wholeBody(byte[] start, Exchange exchange, Ticket ticket)
+  private static byte[] wholeBody(byte[] start, Exchange exchange, LaneTicket ticket)
       throws IOException {
     if (start.length < LIGHT_BODY_BYTES) {
       return start;
@@ -98,7 +98,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     }
   }
 
-  private LocusEngine engine(CatalogState state, Exchange exchange, Search search, Ticket ticket) {
+  private LocusEngine engine(CatalogState state, Exchange exchange, Search search, LaneTicket ticket) {
     Dataset dataset =
         state.dataset(
             exchange.parameter("version").map(state::versionNamed).orElse(state.version()));

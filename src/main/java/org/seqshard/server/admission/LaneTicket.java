@@ -10,7 +10,7 @@ import org.seqshard.query.gateway.Account;
 import org.seqshard.server.admission.Admission.Weight;
 
 /** One query's place in a lane. Other threads may read what it shows of the query. */
-public final class Ticket implements Account, AutoCloseable {
+public final class LaneTicket implements Account, AutoCloseable {
   /** About a millisecond of a loop over rows. */
   private static final int STRETCH_CHECKS = 1 << 14;
 
@@ -29,7 +29,7 @@ public final class Ticket implements Account, AutoCloseable {
   private long queuedNanos;
   private int stretches;
 
-  Ticket(long id, String user, Cancellation cancellation, Admission admission) {
+  LaneTicket(long id, String user, Cancellation cancellation, Admission admission) {
     this.id = id;
     this.user = user;
     this.cancellation = cancellation;

@@ -9,4 +9,4 @@ import org.seqshard.common.engine.Engine;
  *
  * @param maxRows the most that one index may hold
  */
-record Workspace(Engine shards, Path scratch, Cancellation cancellation, long maxRows) {}
+record JoinWorkspace(Engine shards, Path scratch, Cancellation cancellation, long maxRows) {}

@@ -3,14 +3,14 @@ package org.seqshard.index.regions;
 import org.seqshard.common.Cancellation;
 
 /** Checks for cancellation by the work done, since a check costs more than a pair of regions. */
-final class Pace {
+final class CancellationChecks {
   /** Some 100 microseconds. */
   private static final int STRETCH_REGIONS = 1 << 14;
 
   private final Cancellation cancellation;
   private int left = STRETCH_REGIONS;
 
-  Pace(Cancellation cancellation) {
+  CancellationChecks(Cancellation cancellation) {
     this.cancellation = cancellation;
   }
 

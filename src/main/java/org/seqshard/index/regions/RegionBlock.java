@@ -11,7 +11,7 @@ import org.seqshard.index.store.StoredFile;
  * The columns of one block of {@link RegionWriter}, opened for one thread and one request. Each
  * part is checked when it is first needed.
  */
-final class Block {
+final class RegionBlock {
   static final int REGION_COLUMNS = 3;
   static final int NAME_NUMBER = StoredRegion.DETAILS.size();
   static final int DETAIL_COLUMNS = NAME_NUMBER + 1;
@@ -40,7 +40,7 @@ final class Block {
   private PackedColumn @Nullable [] beyond;
   private long @Nullable [] regionsUpTo;
 
-  Block(BlockEntry entry) {
+  RegionBlock(BlockEntry entry) {
     file = entry.file();
     firstSample = entry.firstSample();
     lastSample = entry.lastSample();
@@ -89,7 +89,7 @@ final class Block {
   }
 
   /** If so, their lists of one number are of the same bin and generation. */
-  boolean sharesBinsWith(Block other) {
+  boolean sharesBinsWith(RegionBlock other) {
     return binsAt == other.binsAt && file.equals(other.file);
   }
 

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** The threads that run this process's virtual threads. */
-public final class Carriers {
+public final class CarrierThreads {
   /** One poll of the sockets may wake a few at once. */
   private static final int USUAL_QUEUE = 4;
 
@@ -16,7 +16,7 @@ public final class Carriers {
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
-  private Carriers() {}
+  private CarrierThreads() {}
 
   /**
    * Starts them all from this thread. A carrier takes the priority of whichever thread makes the

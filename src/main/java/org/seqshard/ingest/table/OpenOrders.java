@@ -10,18 +10,18 @@ import org.seqshard.wire.Order;
 import org.seqshard.wire.TaskResult;
 
 /** The orders of one kind that each node has yet to answer. */
-final class Lanes {
+final class OpenOrders {
   private final World world;
   private final long work;
-  private final Map<Holder, Lane> lanes = new HashMap<>();
+  private final Map<Holder, Backlog> backlogs = new HashMap<>();
 
-  private static final class Lane {
+  private static final class Backlog {
     int open;
     long openBytes;
     long movedNanos;
   }
 
-  Lanes(World world, long work) {
+  OpenOrders(World world, long work) {
     this.world = world;
     this.work = work;
   }
@@ -32,16 +32,16 @@ final class Lanes {
       long bytes,
       Consumer<TaskResult> done,
       Consumer<SeqshardException> failed) {
-    Lane lane = lanes.computeIfAbsent(node, _ -> new Lane());
-    if (lane.open++ == 0) {
-      lane.movedNanos = world.nanos();
+    Backlog backlog = backlogs.computeIfAbsent(node, _ -> new Backlog());
+    if (backlog.open++ == 0) {
+      backlog.movedNanos = world.nanos();
     }
-    lane.openBytes += bytes;
+    backlog.openBytes += bytes;
     Runnable close =
         () -> {
-          lane.open--;
-          lane.openBytes -= bytes;
-          lane.movedNanos = world.nanos();
+          backlog.open--;
+          backlog.openBytes -= bytes;
+          backlog.movedNanos = world.nanos();
         };
     world.send(
         node.getNode(),
@@ -57,15 +57,15 @@ final class Lanes {
   }
 
   int open(Holder node) {
-    Lane lane = lanes.get(node);
-    return lane == null ? 0 : lane.open;
+    Backlog backlog = backlogs.get(node);
+    return backlog == null ? 0 : backlog.open;
   }
 
   /** Whether the node has answered none for the slack and the time that their bytes may take. */
   boolean isStuck(Holder node, Duration slack, long nanosAByte) {
-    Lane lane = lanes.get(node);
-    return lane != null
-        && lane.open > 0
-        && world.nanos() - lane.movedNanos > slack.toNanos() + lane.openBytes * nanosAByte;
+    Backlog backlog = backlogs.get(node);
+    return backlog != null
+        && backlog.open > 0
+        && world.nanos() - backlog.movedNanos > slack.toNanos() + backlog.openBytes * nanosAByte;
   }
 }
