@@ -50,7 +50,7 @@ final class MarkBlock {
     this.tiles = (entry.headBytes() - HEADER_BYTES) / rowBytes;
     this.bytes = entry.file().unchecked();
     this.headAt = entry.headAt();
-    this.sampleBits = MarksWriter.bitsFor(lastSample - firstSample);
+    this.sampleBits = BitPacking.bitsFor(lastSample - firstSample);
     entry.file().check(headAt, entry.headBytes());
   }
 

@@ -161,11 +161,9 @@ public final class MarksBuilder {
     Bin bin = tiled.bin();
     var itsRegions = new BinRegions(bin);
     bins.put(id(tiled.sample(), bin.ordinal()), itsRegions);
-    int ownedStart =
-        (int) (bin.flipped() ? bin.textEnd() - bin.end() : bin.start() - bin.textStart());
     // Only these windows can hold a short match that the bin owns.
-    int from = ownedStart - Bases.WINDOW + 1;
-    int to = ownedStart + (int) (bin.end() - bin.start());
+    int from = tiled.ownedStart() - Bases.WINDOW + 1;
+    int to = tiled.ownedEnd();
     tiled.forEachSpan(
         (position, offset, starts, inserted) -> {
           for (int at = position, end; at < position + starts; at = end) {

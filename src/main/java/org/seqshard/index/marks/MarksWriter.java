@@ -68,10 +68,6 @@ final class MarksWriter implements AutoCloseable {
     return (int) (entry & BitPacking.mask(SAMPLE_BITS));
   }
 
-  static int bitsFor(int most) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(most);
-  }
-
   void setHolders(String track, int section, TrackChoice holders) {
     sections.setNotes(new SectionWriter.Name(track, section), holders.toByteArray());
   }
@@ -93,7 +89,8 @@ final class MarksWriter implements AutoCloseable {
     long[] sorted = entries.buffer;
     Arrays.sort(sorted, 0, entries.size());
     int words = lastSample / Long.SIZE - firstSample / Long.SIZE + 1;
-    int fewestInBitmap = (words + 2) * Long.SIZE / (bitsFor(lastSample - firstSample) + Byte.SIZE);
+    int fewestInBitmap =
+        (words + 2) * Long.SIZE / (BitPacking.bitsFor(lastSample - firstSample) + Byte.SIZE);
     for (int from = 0, to = 0; from < entries.size(); from = to) {
       while (to < entries.size() && mark(sorted[to]) == mark(sorted[from])) {
         to++;
@@ -161,9 +158,9 @@ final class MarksWriter implements AutoCloseable {
       leastLast = Math.min(leastLast, Mark.last(mark(run.buffer[i])));
       mostLast = Math.max(mostLast, Mark.last(mark(run.buffer[i])));
     }
-    int firstBits = bitsFor(Mark.first(mark(run.get(run.size() - 1))) - leastFirst);
-    int lastBits = bitsFor(mostLast - leastLast);
-    int sampleBits = bitsFor(lastSample - firstSample);
+    int firstBits = BitPacking.bitsFor(Mark.first(mark(run.get(run.size() - 1))) - leastFirst);
+    int lastBits = BitPacking.bitsFor(mostLast - leastLast);
+    int sampleBits = BitPacking.bitsFor(lastSample - firstSample);
     writeHeader(
         Mark.of(Mark.form(mark(run.get(0))), leastFirst, leastLast),
         firstBits,

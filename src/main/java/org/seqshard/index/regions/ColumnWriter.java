@@ -46,10 +46,6 @@ final class ColumnWriter {
     this.out = out;
   }
 
-  static int bitsFor(long most) {
-    return Long.SIZE - Long.numberOfLeadingZeros(most);
-  }
-
   /** Appends a table of the columns, and empties them. */
   void takeTable(LongArrayList... columns) {
     long stored = 0;
@@ -79,7 +75,7 @@ final class ColumnWriter {
     for (int row = 0; row < rows; row++) {
       values[row] -= least;
     }
-    int spreadBits = bitsFor(most - least);
+    int spreadBits = BitPacking.bitsFor(most - least);
     boolean paged =
         rows >= FEWEST_PAGED_ROWS && spreadBits > 0 && choosePages(values, rows, spreadBits);
     out.signed(least).number(2 * (most - least) + (paged ? 1 : 0));
@@ -104,9 +100,9 @@ final class ColumnWriter {
       for (int kept = 1; kept <= count; kept++) {
         strays -= tried[count - kept] >>> Integer.SIZE;
         long cost =
-            (long) rows * (low + bitsFor(kept - 1L))
+            (long) rows * (low + BitPacking.bitsFor(kept - 1L))
                 + (long) kept * spreadBits
-                + strays * (bitsFor(rows) + spreadBits);
+                + strays * (BitPacking.bitsFor(rows) + spreadBits);
         if (cost < best) {
           best = cost;
           bestPages = kept;
@@ -157,7 +153,7 @@ final class ColumnWriter {
   }
 
   private void writePaged(long[] values, int rows, int spreadBits) {
-    int bits = lowBits + bitsFor(pages.length - 1L);
+    int bits = lowBits + BitPacking.bitsFor(pages.length - 1L);
     long[] codes = distinct;
     var strays = new IntArrayList();
     for (int row = 0; row < rows; row++) {
@@ -180,7 +176,7 @@ final class ColumnWriter {
     }
     endBits();
     for (var stray : strays) {
-      put(stray.value, bitsFor(rows));
+      put(stray.value, BitPacking.bitsFor(rows));
       put(values[stray.value], spreadBits);
     }
     endBits();

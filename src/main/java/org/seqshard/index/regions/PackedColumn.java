@@ -47,14 +47,14 @@ final class PackedColumn {
     least = in.signed();
     long head = in.next();
     spread = head >>> 1;
-    spreadBits = ColumnWriter.bitsFor(spread);
+    spreadBits = BitPacking.bitsFor(spread);
     boolean paged = (head & 1) != 0;
     lowBits = paged ? (int) in.next() : spreadBits;
     pages = paged ? (int) in.next() : 0;
     exceptions = paged ? (int) in.next() : 0;
-    bits = lowBits + (paged ? ColumnWriter.bitsFor(pages - 1) : 0);
+    bits = lowBits + (paged ? BitPacking.bitsFor(pages - 1) : 0);
     mask = BitPacking.mask(bits);
-    rowBits = ColumnWriter.bitsFor(rows);
+    rowBits = BitPacking.bitsFor(rows);
     codesAt = in.take((long) rows * bits);
     pagesAt = in.take((long) pages * spreadBits);
     exceptionsAt = in.take((long) exceptions * (rowBits + spreadBits));

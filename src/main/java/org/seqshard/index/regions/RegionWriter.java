@@ -184,7 +184,12 @@ public final class RegionWriter {
 
   /** Writes all that follows a block's pool. */
   private void finishBlock(
-      ListHead.Key key, int last, int listCount, int regionCount, long poolAt, RegionBlock.Parts parts) {
+      ListHead.Key key,
+      int last,
+      int listCount,
+      int regionCount,
+      long poolAt,
+      RegionBlock.Parts parts) {
     bytes
         .clear()
         .number(listCount)

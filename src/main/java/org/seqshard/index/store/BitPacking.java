@@ -26,9 +26,14 @@ public record BitPacking(long least, int bits) {
       least = Math.min(least, values.buffer[i]);
       most = Math.max(most, values.buffer[i]);
     }
-    int bits = Long.SIZE - Long.numberOfLeadingZeros(most - least);
+    int bits = bitsFor(most - least);
     checkArgument(bits <= MAX_BITS, "a column needs %s bits", bits);
     return new BitPacking(least, bits);
+  }
+
+  /** The bits that the numbers from 0 to this one take. */
+  public static int bitsFor(long most) {
+    return Long.SIZE - Long.numberOfLeadingZeros(most);
   }
 
   public static long mask(int bits) {

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hasher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.seqshard.common.Disk;
 /** Raw bytes on their way to becoming a stored file. Closing it unpublished leaves nothing. */
 public final class PendingFile implements AutoCloseable {
   static final String SUFFIX = ".tmp";
+  private static final int STEP_BYTES = 1 << 18;
 
   private final Path folder;
   private final boolean durable;
@@ -44,6 +46,16 @@ public final class PendingFile implements AutoCloseable {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A step at a time through the heap, where a page that cannot be read is only an error. */
+  public void write(MemorySegment bytes) {
+    byte[] step = new byte[(int) Math.min(STEP_BYTES, bytes.byteSize())];
+    for (long at = 0; at < bytes.byteSize(); at += step.length) {
+      int count = (int) Math.min(step.length, bytes.byteSize() - at);
+      MemorySegment.copy(bytes, FileFormat.BYTE, at, step, 0, count);
+      write(ByteBuffer.wrap(step, 0, count));
     }
   }
 

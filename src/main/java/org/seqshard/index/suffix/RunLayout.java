@@ -9,6 +9,7 @@ import java.lang.foreign.MemorySegment;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.store.BitPacking;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.StoredFile;
 
@@ -74,7 +75,7 @@ record RunLayout(
     return new RunLayout(
         stride,
         families,
-        bitsFor(maxOffset / stride),
+        BitPacking.bitsFor(maxOffset / stride),
         depth,
         (int) (firstKey >>> (KEY_BITS - 2 * depth)),
         (int) bucketsAt(depth, firstKey, lastKey),
@@ -93,10 +94,6 @@ record RunLayout(
   private static long bucketsAt(int depth, long firstKey, long lastKey) {
     int shift = KEY_BITS - 2 * depth;
     return (lastKey >>> shift) - (firstKey >>> shift) + 1;
-  }
-
-  private static int bitsFor(int largest) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(largest);
   }
 
   static RunLayout read(StoredFile file) {
@@ -161,7 +158,7 @@ record RunLayout(
   }
 
   int pointerBits() {
-    return bitsFor(families - 1) + offsetBits;
+    return BitPacking.bitsFor(families - 1) + offsetBits;
   }
 
   int restBits() {

@@ -3,6 +3,7 @@ package org.seqshard.index.text;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import org.seqshard.index.store.BitPacking;
 
 /**
  * Writes stretches of offsets, each of one lane, as events in dictionary order. The offsets up to
@@ -81,7 +82,7 @@ final class CoverWriter {
       events.add(event);
       offsets.add(offset);
     }
-    int offsetShift = Long.SIZE - Long.numberOfLeadingZeros(allBits);
+    int offsetShift = BitPacking.bitsFor(allBits);
     coding.add(offsetShift);
     for (int event = 0; event < events.size(); event++) {
       events.buffer[event] |= (long) offsets.get(event) << offsetShift;

@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.ObjectIntHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.seqshard.index.store.BitPacking;
 
 /**
  * Writes the edits of a block's lanes in dictionary order, each once however many lanes carry it.
@@ -68,13 +69,13 @@ final class EditTableWriter {
       int number = (int) place;
       entries.add(sets.code(lanes, number == 0 ? 0 : ends[number - 1], ends[number]));
     }
-    int codeBytes = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(sets.nextCode()), 8);
+    int codeBytes = Math.ceilDiv(BitPacking.bitsFor(sets.nextCode()), 8);
     long allBits = 1 << (EditTable.KIND_BITS - 1);
     for (int i = 0; i < order.length; i++) {
       entries.buffer[i] = entry(edits.get((int) order[i]), entries.buffer[i], codeBytes, sets);
       allBits |= entries.buffer[i];
     }
-    int offsetShift = Long.SIZE - Long.numberOfLeadingZeros(allBits);
+    int offsetShift = BitPacking.bitsFor(allBits);
     long end = order.length == 0 ? 0 : order[order.length - 1] >>> Integer.SIZE;
     long width = 1 + end * ENTRIES_A_BUCKET / Math.max(1, order.length);
     int bucketShift = Long.SIZE - 1 - Long.numberOfLeadingZeros(width);
@@ -119,7 +120,7 @@ final class EditTableWriter {
     if (bytes > 0) {
       sets.addBytes(edit.letters() >>> (-8 * bytes), bytes);
     }
-    int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(size(edit) - 1);
+    int sizeBits = BitPacking.bitsFor(size(edit) - 1);
     return code << EditTable.KIND_BITS | Math.max(EditTable.SUBSTITUTIONS, sizeBits + 2);
   }
 }

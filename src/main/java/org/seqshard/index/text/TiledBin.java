@@ -57,11 +57,12 @@ public final class TiledBin {
     return (int) (bin.textEnd() - bin.textStart());
   }
 
-  int ownedStart() {
+  /** The position of the first base that its bin owns. */
+  public int ownedStart() {
     return (int) (bin.flipped() ? bin.textEnd() - bin.end() : bin.start() - bin.textStart());
   }
 
-  int ownedEnd() {
+  public int ownedEnd() {
     return ownedStart() + (int) (bin.end() - bin.start());
   }
 

@@ -26,7 +26,6 @@ import org.seqshard.wire.TaskResult;
 
 /** This node's tasks in the distributed sort of a build's new suffixes. */
 public record SuffixBuilder(String self, FileStore store, Parts parts, Workers workers) {
-  private static final int COPY_STEP_BYTES = 1 << 20;
 
   /** Merges the range's share of the staged files into one run. */
   TaskResult run(List<Staged> staged, Range range, Site site, Cancellation stop) {
@@ -72,10 +71,7 @@ public record SuffixBuilder(String self, FileStore store, Parts parts, Workers w
 
   private static StoredFile asFile(MemorySegment whole, FileStore slices) {
     try (PendingFile file = slices.receive()) {
-      for (long at = 0; at < whole.byteSize(); at += COPY_STEP_BYTES) {
-        file.write(
-            whole.asSlice(at, Math.min(COPY_STEP_BYTES, whole.byteSize() - at)).asByteBuffer());
-      }
+      file.write(whole);
       var ref = FileRef.newBuilder().setKind(FileKind.STAGED_SUFFIXES).setBytes(whole.byteSize());
       return slices.open(ref.setName(file.publish()).build());
     }

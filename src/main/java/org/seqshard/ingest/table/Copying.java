@@ -187,7 +187,8 @@ final class Copying {
     return stuck ? State.UNDER_WAY : State.HOPELESS;
   }
 
-  private void copy(OpenOrders orders, Holder node, Order.Builder order, Output output, Runnable then) {
+  private void copy(
+      OpenOrders orders, Holder node, Order.Builder order, Output output, Runnable then) {
     int sources = output.holders.size();
     output.copying.add(node);
     orders.send(

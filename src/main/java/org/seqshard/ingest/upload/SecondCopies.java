@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.groupingBy;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.PendingFile;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Parts;
@@ -46,7 +44,6 @@ public final class SecondCopies implements AutoCloseable {
 
   private static final int UPLOADS_A_CALL = 1000;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
-  private static final int STEP_BYTES = 1 << 18;
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -206,13 +203,7 @@ public final class SecondCopies implements AutoCloseable {
   private Workspace write(MemorySegment whole, String name, Path folder) {
     var workspace = Workspace.within(folder);
     try (PendingFile file = workspace.store().receive()) {
-      for (long at = 0; at < whole.byteSize(); at += STEP_BYTES) {
-        file.write(
-            ByteBuffer.wrap(
-                whole
-                    .asSlice(at, Math.min(STEP_BYTES, whole.byteSize() - at))
-                    .toArray(FileFormat.BYTE)));
-      }
+      file.write(whole);
       if (!file.publish().equals(name)) {
         throw new SeqshardException(ErrorCode.UNAVAILABLE, "An upload was damaged on its way.");
       }

@@ -8,6 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.store.BitPacking;
 
 /**
  * Ascending candidates as they travel. All of a repeat's pass in and out of one gateway, so each
@@ -30,7 +31,7 @@ public final class CandidateCodec {
     for (int i = from; i < to; i++) {
       patterns |= Candidate.pattern(candidates[i]);
     }
-    int patternBits = Integer.SIZE - Integer.numberOfLeadingZeros(patterns);
+    int patternBits = BitPacking.bitsFor(patterns);
     byte[] bytes = new byte[1 + MOST_BYTES * (to - from)];
     var out = CodedOutputStream.newInstance(bytes);
     try {

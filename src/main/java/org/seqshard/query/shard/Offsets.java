@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.seqshard.index.store.BitPacking;
 import org.seqshard.wire.PackedNumbers;
 
 /** Numbers as fixed-width offsets from the least: unlike varints, they cost under a nanosecond. */
@@ -24,7 +25,7 @@ final class Offsets {
   }
 
   static Offsets between(long min, long max, int rows) {
-    int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(max - min), Byte.SIZE);
+    int width = Math.ceilDiv(BitPacking.bitsFor(max - min), Byte.SIZE);
     return new Offsets(min, width, new byte[rows * width + Long.BYTES]);
   }
 

@@ -58,7 +58,8 @@ public final class Admission {
   }
 
   /**
-   * For a node of so many cores, in a cluster of so many nodes. See {@link CarrierThreads#areCrowded}.
+   * For a node of so many cores, in a cluster of so many nodes. See {@link
+   * CarrierThreads#areCrowded}.
    */
   public Admission(int cores, IntSupplier nodes, BooleanSupplier crowded, LongSupplier nanoClock) {
     this(nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));

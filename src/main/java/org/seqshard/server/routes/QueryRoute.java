@@ -98,7 +98,8 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     }
   }
 
-  private LocusEngine engine(CatalogState state, Exchange exchange, Search search, LaneTicket ticket) {
+  private LocusEngine engine(
+      CatalogState state, Exchange exchange, Search search, LaneTicket ticket) {
     Dataset dataset =
         state.dataset(
             exchange.parameter("version").map(state::versionNamed).orElse(state.version()));

@@ -131,7 +131,8 @@ class LociTest {
         .setDistance(cohort.halo + 1L);
     long peaks = shards.dataset().track("peak").regions();
 
-    try (var enough = new Loci(new JoinWorkspace(shards, folder, cancellation, peaks), cohort.halo);
+    try (var enough =
+            new Loci(new JoinWorkspace(shards, folder, cancellation, peaks), cohort.halo);
         var tooFew =
             new Loci(new JoinWorkspace(shards, folder, cancellation, peaks - 1), cohort.halo)) {
       assertTrue(rows(enough.scan(scan.build())).size() >= peaks);
