@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.cluster.net.OwnDisk;
+import org.seqshard.cluster.net.RpcErrors;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -37,9 +39,13 @@ import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.transfer.Stalls;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.IngestGrpc;
+import org.seqshard.wire.Upload;
+import org.seqshard.wire.UploadList;
 
 class LoadFaultsTest {
   private static final Cohort COHORT = new Cohort(CohortSpec.related(2, 10_000));
@@ -270,6 +276,27 @@ class LoadFaultsTest {
     assertEquals(new Outcome(3, true), cluster.load(COHORT.samples(2, 3)));
 
     cluster.assertHoldsExactly(COHORT.samples(1, 3));
+  }
+
+  @Test
+  void copyOfAnUploadBringsBackNoTemplateFromBeforeAPurge() {
+    Node late = cluster.nodes.getLast();
+    cluster.load(COHORT.samples(0, 2));
+    Upload old =
+        Receipts.parse(requireNonNull(late.uploadCoded(COHORT.samples(0, 1)).getFirst().genome()));
+    cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
+    var _ = coordinator.loads.purge(false, 0, Optional.empty());
+    // The same text under the same name, as if this node had not yet deleted it.
+    var _ = late.uploadCoded(COHORT.samples(0, 1));
+
+    var stub = IngestGrpc.newBlockingStub(late.peers.channel(coordinator.name));
+    var refusal =
+        assertThrows(
+            StatusRuntimeException.class,
+            () -> stub.copyUploads(UploadList.newBuilder().addUploads(old).build()));
+
+    String reason = RpcErrors.fromStatus(coordinator.name, refusal).getMessage();
+    assertTrue(reason.contains("purge"), reason);
   }
 
   @Test

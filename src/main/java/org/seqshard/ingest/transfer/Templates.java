@@ -152,6 +152,12 @@ public final class Templates {
         .toList();
   }
 
+  /** The version of the last purge before the template was first sent; 0 if it is not here. */
+  public long purgedBefore(String name) {
+    Kept found = kept.get(name);
+    return found == null ? 0 : found.purged;
+  }
+
   /** How many besides this one were needed within the last minute. */
   public long inUseBesides(String name) {
     Instant lately = clock.instant().minus(Duration.ofMinutes(1));

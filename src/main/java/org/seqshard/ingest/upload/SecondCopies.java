@@ -27,6 +27,7 @@ import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.PartsRequest;
+import org.seqshard.wire.TemplateRef;
 import org.seqshard.wire.Upload;
 import org.seqshard.wire.UploadList;
 import org.slf4j.Logger;
@@ -159,7 +160,7 @@ public final class SecondCopies implements AutoCloseable {
     try {
       list.getUploadsList().stream()
           .filter(Upload::hasTemplate)
-          .forEach(upload -> receiveTemplate(from, upload.getTemplate().getName(), purged));
+          .forEach(upload -> receiveTemplate(from, upload.getTemplate(), purged));
       var request = PartsRequest.newBuilder().setWholeUploads(list).build();
       try (Parts.Pulled pulled = parts.pull(List.of(new Parts.Want(from, request)))) {
         for (int i = 0; i < list.getUploadsCount(); i++) {
@@ -175,11 +176,15 @@ public final class SecondCopies implements AutoCloseable {
     }
   }
 
-  private void receiveTemplate(List<String> from, String name, long purged) {
+  private void receiveTemplate(List<String> from, TemplateRef template, long purged) {
+    if (template.getPurged() < purged) {
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, "That node has yet to follow a purge.");
+    }
+    String name = template.getName();
     if (!uploads.templates().hold(name) && arrivingTemplates.get() > 0) {
       throw new SeqshardException(ErrorCode.OVERLOADED, "A template is still arriving.");
     }
-    pullTemplate(from, name, purged);
+    pullTemplate(from, name, template.getPurged());
   }
 
   /** Gets a template from other nodes, unless it is here. */

@@ -90,7 +90,7 @@ public final class Staging implements AutoCloseable {
 
   /** Takes the words of a {@link Template}, unless a purge has come since this one. */
   public TemplateReceipt template(InputStream raw, Optional<Long> purged) {
-    long known = purged.orElseGet(() -> catalog.current().head().getPurgedVersion());
+    long known = atMostLastPurge(purged.orElse(Long.MAX_VALUE));
     Path folder = uploads.templates().folder();
     return takeTemplate(
         known,
@@ -116,9 +116,15 @@ public final class Staging implements AutoCloseable {
         earlier.purged(),
         beside - uploads.templates().inUseBesides(earlier.template()),
         () -> {
-          seconds.pullTemplate(List.of(holder), earlier.template(), earlier.purged());
+          seconds.pullTemplate(
+              List.of(holder), earlier.template(), atMostLastPurge(earlier.purged()));
           return earlier.template();
         });
+  }
+
+  /** A client that named a later one would have its template outlive purges. */
+  private long atMostLastPurge(long purged) {
+    return Math.min(purged, catalog.current().head().getPurgedVersion());
   }
 
   private TemplateReceipt takeTemplate(long purged, long room, Supplier<String> transfer) {
@@ -173,6 +179,7 @@ public final class Staging implements AutoCloseable {
       Optional<String> template,
       Optional<String> secondUrl) {
     int radius = catalog.current().settings().getBinRadius();
+    long purged = template.map(uploads.templates()::purgedBefore).orElse(0L);
     Optional<StoredFile> words = template.map(uploads.templates()::open);
     return admit(
         scratch,
@@ -191,7 +198,11 @@ public final class Staging implements AutoCloseable {
                   .setLabel(Ascii.truncate(fileName, LABEL_CHARS, "..."));
           words.ifPresent(
               file ->
-                  upload.getTemplateBuilder().setName(file.ref().getName()).setBytes(file.size()));
+                  upload
+                      .getTemplateBuilder()
+                      .setName(file.ref().getName())
+                      .setBytes(file.size())
+                      .setPurged(purged));
           upload.setSecondNode(
               seconds.choose(node -> secondUrl.equals(Optional.of(node.getHttpUrl()))));
           return new GenomeReceipt(keep(upload, workspace), staged.contigs(), staged.bases());
