@@ -77,7 +77,7 @@ paths:
                   properties:
                     id: { type: string }
                     user: { type: string }
-                    state: { enum: [light, waiting, heavy] }
+                    state: { enum: [waiting, light, costly, heavy] }
                     millis: { type: integer }
                     sql: { type: string }
         default: { $ref: "#/components/responses/Failure" }
@@ -150,7 +150,7 @@ paths:
       requestBody: { $ref: "#/components/requestBodies/Upload" }
       responses:
         "200":
-          description: The node keeps it until no upload has needed it for ten minutes
+          description: The node keeps it until no upload has needed it for ten minutes, or longer if a build has used it
           content:
             application/json:
               schema:
@@ -266,6 +266,26 @@ paths:
                 properties:
                   version: { type: integer }
                   changed: { type: boolean, description: False if an earlier call had made the change }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/build:
+    get:
+      summary: Tell how far the cluster's running build has come
+      responses:
+        "200":
+          description: An empty object if there is none
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  node: { type: string, description: The one that directs it }
+                  samples: { type: integer, description: 0 in a purge or a migration }
+                  step: { enum: [start, bins, sections, suffixes, copies] }
+                  done: { type: integer, description: Of this step's ranges }
+                  total: { type: integer }
+                  seconds: { type: integer, description: Since the build began }
+                  seconds_left: { type: [integer, "null"], description: In this step }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/versions:
@@ -426,6 +446,18 @@ paths:
       summary: Give this node's metrics to Prometheus
       responses:
         "200": { description: The metrics, content: { text/plain: {} } }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /hello:
+    get:
+      summary: Have this node prove that it knows a token's hash, as the command line does without TLS
+      security: []
+      parameters:
+        - { name: user, in: query, required: true, schema: { type: string }, description: An id derived from the token's hash }
+        - { name: nonce, in: query, required: true, schema: { type: string } }
+        - { name: url, in: query, required: true, schema: { type: string }, description: The URL that was called }
+      responses:
+        "200": { description: "The node's `run`, whether the call was `direct`, and the `proof`", content: { application/json: {} } }
         default: { $ref: "#/components/responses/Failure" }
 
   /health:

@@ -39,7 +39,7 @@ final class QueryCommand implements Callable<Integer> {
   @Option(
       names = "--search",
       paramLabel = "WAY",
-      description = "Force seek or scan instead of choosing by cost.")
+      description = "Force seek, local or scan instead of choosing by cost.")
   private @Nullable String search;
 
   @Mixin private final Connection connection = new Connection();

@@ -34,7 +34,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Option(
       names = "--recover",
-      description = "Start though some voters are gone for good. See docs/operations.md.")
+      description = "Start though some voters are gone for good. See docs/consistency.md.")
   private boolean recover;
 
   @Mixin private final SettingsOptions settings = new SettingsOptions();
