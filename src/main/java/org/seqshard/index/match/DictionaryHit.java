@@ -33,26 +33,24 @@ final class DictionaryHit {
   }
 
   void judge(FamilyVerdicts verdicts) {
-    if (isInserted() && verdicts.readsMarks()) {
+    Pattern pattern = matcher.pattern();
+    int anchor = anchor();
+    // Marks know no inserted starts, but do know the window at the start before them.
+    if (anchor < offset && offset + pattern.sets().length > anchor + Bases.WINDOW && verdicts.readsMarks()) {
       onPlus = verdicts.unknown();
       onMinus = onPlus;
       return;
     }
-    onPlus = verdicts.judge(offset, matcher.pattern(), mismatches, Strand.PLUS);
+    onPlus = verdicts.judge(anchor, offset, pattern, mismatches, Strand.PLUS);
     onMinus =
         verdicts.byStrand()
-            ? verdicts.judge(offset, matcher.pattern(), mismatches, Strand.MINUS)
+            ? verdicts.judge(anchor, offset, pattern, mismatches, Strand.MINUS)
             : onPlus;
   }
 
   /** The offset by which a block's covers know its start. */
   int anchor() {
     return shifting == null ? offset : shifting.anchor(offset);
-  }
-
-  /** Whether it starts in inserted letters, whose offsets are those of other starts too. */
-  private boolean isInserted() {
-    return anchor() != offset;
   }
 
   /** Its span is a carrier's last that begins at or before this offset. */

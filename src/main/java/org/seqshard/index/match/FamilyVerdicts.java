@@ -57,9 +57,11 @@ final class FamilyVerdicts {
   }
 
   /**
-   * For the bins that own a match, and whose span has its first letter, PAM included, at an offset.
+   * For the bins that own a match which lies in the window at an anchor.
+   *
+   * @param offset of its first letter, PAM included, counting on from the anchor
    */
-  Verdict judge(int offset, Pattern pattern, int mismatches, Strand strand) {
-    return verdicts.judge(marks, offset, pattern, mismatches, strand);
+  Verdict judge(int anchor, int offset, Pattern pattern, int mismatches, Strand strand) {
+    return verdicts.judge(marks, anchor, offset, pattern, mismatches, strand);
   }
 }

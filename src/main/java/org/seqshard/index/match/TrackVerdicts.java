@@ -31,6 +31,7 @@ final class TrackVerdicts {
   // The edits under one candidate all ask the same question.
   private @Nullable Marks lastMarks;
   private @Nullable Pattern lastPattern;
+  private int lastAnchor;
   private int lastOffset;
   private Verdict last = Verdict.NO;
 
@@ -55,16 +56,17 @@ final class TrackVerdicts {
   }
 
   @SuppressWarnings("ReferenceEquality") // A scan makes each pattern once.
-  Verdict judge(Marks marks, int offset, Pattern pattern) {
-    if (marks != lastMarks || offset != lastOffset || pattern != lastPattern) {
+  Verdict judge(Marks marks, int anchor, int offset, Pattern pattern) {
+    if (marks != lastMarks || anchor != lastAnchor || offset != lastOffset || pattern != lastPattern) {
       lastMarks = marks;
+      lastAnchor = anchor;
       lastOffset = offset;
       lastPattern = pattern;
       int start = offset + pattern.motifOffset();
       window.aim(
           start, start + pattern.motifLength(), pattern.reversed() ? Strand.MINUS : Strand.PLUS);
-      Marks.Answer usual = marks.usual(offset, window);
-      last = marks.hasExceptions(offset) ? bySample(marks, offset, usual) : forAll(usual);
+      Marks.Answer usual = marks.usual(anchor, window);
+      last = marks.hasExceptions(anchor) ? bySample(marks, anchor, usual) : forAll(usual);
     }
     return last;
   }

@@ -52,6 +52,7 @@ final class Verdicts {
   private final Row hit = new Row();
   private Marks[] marks = {};
   private @Nullable Pattern pattern;
+  private int anchor;
   private int offset;
 
   Verdicts(Scan scan) {
@@ -102,8 +103,9 @@ final class Verdicts {
   }
 
   Verdict judge(
-      Marks[] ofTracks, int itsOffset, Pattern itsPattern, int mismatches, Strand strand) {
+      Marks[] ofTracks, int itsAnchor, int itsOffset, Pattern itsPattern, int mismatches, Strand strand) {
     marks = ofTracks;
+    anchor = itsAnchor;
     offset = itsOffset;
     pattern = itsPattern;
     hit.mismatches = mismatches;
@@ -171,7 +173,7 @@ final class Verdicts {
       return test::unknown;
     }
     int track = track(name);
-    return () -> test.judge(marks[track], offset, requireNonNull(pattern));
+    return () -> test.judge(marks[track], anchor, offset, requireNonNull(pattern));
   }
 
   /** A sample in which a hit can have no partner needs no test; the join tests the others. */

@@ -109,7 +109,7 @@ class VerdictsTest {
     long passing = 0;
     long unsure = 0;
     for (int offset = 0; offset < family.possibleEnd(); offset++) {
-      Verdict verdict = family.judge(offset, pattern, 0, Strand.PLUS);
+      Verdict verdict = family.judge(offset, offset, pattern, 0, Strand.PLUS);
       passing += verdict == Verdict.YES ? SAMPLES : BitSet.valueOf(verdict.passing()).cardinality();
       unsure += verdict.unsure() == null ? 0 : BitSet.valueOf(verdict.unsure()).cardinality();
     }
