@@ -110,12 +110,15 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
     }
   }
 
-  /** Each build's sums over all motifs. None follows another with the same, which would be cached. */
+  /**
+   * Each build's sums over all motifs. None follows another with the same, which would be cached.
+   */
   private static List<double[]> round(List<IntFunction<double[]>> builds) {
     List<double[]> sums = builds.stream().map(_ -> new double[5]).toList();
     for (int step = 0; step < MOTIFS; step++) {
       for (int build = 0; build < builds.size(); build++) {
-        double[] figures = builds.get(build).apply((step + build * MOTIFS / builds.size()) % MOTIFS);
+        double[] figures =
+            builds.get(build).apply((step + build * MOTIFS / builds.size()) % MOTIFS);
         double[] sum = sums.get(build);
         Arrays.setAll(sum, i -> sum[i] + figures[i] / MOTIFS);
       }
@@ -169,7 +172,7 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
     var cancellation = new Cancellation();
     if (Boolean.getBoolean("seek")) {
       for (LocalSuffixes local : suffixes) {
-        digest += Arrays.hashCode(local.seek(request.patterns, cancellation).orElseThrow());
+        digest += Arrays.hashCode(local.seek(request.patterns, false, cancellation).orElseThrow());
       }
       return;
     }
@@ -193,7 +196,9 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
     boolean lists = row[row.length - 1].equals("list");
     String track = row.length > (lists ? 2 : 1) ? row[1] : null;
     var ids = new BitSet();
-    samples.stream().limit(lists ? LISTED_SAMPLES : samples.size()).forEach(s -> ids.set(s.getId()));
+    samples.stream()
+        .limit(lists ? LISTED_SAMPLES : samples.size())
+        .forEach(s -> ids.set(s.getId()));
     var scan = Scan.newBuilder().setSamples(ByteString.copyFrom(ids.toByteArray()));
     scan.getLeftBuilder().getMatchesBuilder().addMotifs(motif(row[0], random)).setMaxMismatches(2);
     scan.addOutputs(Output.newBuilder().setField(Field.SAMPLE));
@@ -214,7 +219,9 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
     List<Pattern> patterns = Pattern.of(scan.getLeft().getMatches());
     long[] candidates = seek(patterns);
     return new Request(
-        scan.build(), patterns, Cohort.PROMOTER.equals(track) ? inPromoters(candidates) : candidates);
+        scan.build(),
+        patterns,
+        Cohort.PROMOTER.equals(track) ? inPromoters(candidates) : candidates);
   }
 
   private String motif(String kind, SplittableRandom random) {
@@ -231,7 +238,8 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
 
   private long[] seek(List<Pattern> patterns) {
     return suffixes.stream()
-        .flatMapToLong(local -> Arrays.stream(local.seek(patterns, new Cancellation()).orElseThrow()))
+        .flatMapToLong(
+            local -> Arrays.stream(local.seek(patterns, false, new Cancellation()).orElseThrow()))
         .sorted()
         .toArray();
   }
@@ -240,7 +248,10 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
   private long[] inPromoters(long[] candidates) {
     var marks = ranges.stream().map(range -> range.marks().of(Cohort.PROMOTER)).toList();
     return Arrays.stream(candidates)
-        .filter(c -> marks.stream().anyMatch(of -> of.apply(Candidate.key(c)).touched(Candidate.offset(c))))
+        .filter(
+            c ->
+                marks.stream()
+                    .anyMatch(of -> of.apply(Candidate.key(c)).touched(Candidate.offset(c))))
         .toArray();
   }
 }

@@ -32,12 +32,13 @@ final class BlockVisit {
     if (core == null) {
       core = block.core();
       core.fetch(prefetch);
+      block.roster().fetch(prefetch);
     }
   }
 
   /** After {@link #fetchCore}. */
-  void fetchCoreAt(int offset, Prefetch prefetch) {
-    requireNonNull(core).fetchLanes(offset, prefetch);
+  Cover core() {
+    return requireNonNull(core);
   }
 
   /** Like the next two, moved to an offset. */

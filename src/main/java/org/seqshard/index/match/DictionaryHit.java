@@ -36,7 +36,9 @@ final class DictionaryHit {
     Pattern pattern = matcher.pattern();
     int anchor = anchor();
     // Marks know no inserted starts, but do know the window at the start before them.
-    if (anchor < offset && offset + pattern.sets().length > anchor + Bases.WINDOW && verdicts.readsMarks()) {
+    if (anchor < offset
+        && offset + pattern.sets().length > anchor + Bases.WINDOW
+        && verdicts.readsMarks()) {
       onPlus = verdicts.unknown();
       onMinus = onPlus;
       return;

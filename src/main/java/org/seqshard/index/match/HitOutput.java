@@ -123,10 +123,11 @@ final class HitOutput {
 
   /** Adds a hit of the lanes that follow the dictionary there, but for those in some sets. */
   void addAllBut(DictionaryHit hit, BlockVisit visit, int[] lacking, int from, int to) {
-    carrying.set(visit.core(hit.anchor()).lanes());
-    if (carrying.isEmpty()) {
+    LaneBitmap following = visit.core(hit.anchor()).lanes();
+    if (following.isEmpty()) {
       return;
     }
+    carrying.set(following);
     for (int i = from; i < to; i++) {
       visit.sets.remove(lacking[i], carrying);
     }

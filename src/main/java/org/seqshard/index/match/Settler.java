@@ -1,6 +1,7 @@
 package org.seqshard.index.match;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class Settler {
   private final Site[] sites = new Site[BATCH];
   private final BlockVisit[] visits = new BlockVisit[BATCH];
   private final int[] firstEdits = new int[BATCH];
+  private final int[] events = new int[BATCH];
+  private final LongArrayList entries = new LongArrayList();
+  private final int[] entryEnds = new int[BATCH];
 
   // For each look-up in turn: the codes of the sets of lanes that lack its plain hit, and its other
   // hits. The arrays say where each look-up's end.
@@ -61,23 +65,29 @@ final class Settler {
     for (int i = 0; i < size; i++) {
       firstEdits[i] = visits[i].edits.first(sites[i].offset);
       visits[i].edits.fetchEntries(firstEdits[i], prefetch);
-    }
-    prefetch.run();
-    for (int i = 0; i < size; i++) {
-      firstEdits[i] =
-          visits[i].edits.fetchLetters(firstEdits[i], sites[i].offset, sites[i].end, prefetch);
       if (sites[i].plain != null) {
-        visits[i].fetchCoreAt(sites[i].offset, prefetch);
+        events[i] = visits[i].core().fetchEvent(sites[i].offset, prefetch);
       }
     }
     prefetch.run();
     for (int i = 0; i < size; i++) {
-      judgeEdits(sites[i], visits[i], firstEdits[i]);
+      listEdits(sites[i], visits[i].edits, firstEdits[i]);
+      entryEnds[i] = entries.size();
+      if (sites[i].plain != null) {
+        visits[i].core().fetchLanes(events[i], prefetch);
+      }
+    }
+    prefetch.run();
+    for (int i = 0; i < size; i++) {
+      judgeEdits(sites[i], visits[i], i == 0 ? 0 : entryEnds[i - 1], entryEnds[i]);
       lackingEnds[i] = lacking.size();
       editedEnds[i] = edited.size();
     }
     prefetch.run();
     for (int i = 0, next = 0; i < size; i++) {
+      if (sites[i].plain != null) {
+        visits[i].core().at(sites[i].offset, events[i]);
+      }
       for (; next < editedEnds[i]; next++) {
         output.addSet(edited.get(next).hit(), visits[i], edited.get(next).carriers());
       }
@@ -86,21 +96,36 @@ final class Settler {
         output.addAllBut(sites[i].plain, visits[i], lacking.buffer, from, lackingEnds[i]);
       }
     }
+    entries.elementsCount = 0;
     lacking.elementsCount = 0;
     edited.clear();
     size = 0;
   }
 
-  private void judgeEdits(Site site, BlockVisit visit, int firstEdit) {
+  /** Adds the entries under a site to the list. */
+  private void listEdits(Site site, EditTable edits, int firstEdit) {
+    int first = entries.size();
+    edits.copyBefore(firstEdit, site.end, entries);
+    long[] listed = entries.buffer;
+    int end = first;
+    long other = 0;
+    for (int i = first; i < entries.size(); i++) {
+      long entry = listed[i];
+      int reaches = (site.offset - edits.reach(entry)) >> 31;
+      listed[end] = entry;
+      end -= reaches;
+      other = Math.max(other, entry & reaches & entry << 61 >> 63);
+    }
+    entries.elementsCount = end;
+    if (other != 0) {
+      edits.fetchLetters(other, prefetch);
+    }
+  }
+
+  private void judgeEdits(Site site, BlockVisit visit, int from, int to) {
     EditTable edits = visit.edits;
-    for (int i = firstEdit; i < edits.size(); i++) {
-      long entry = edits.entry(i);
-      if (edits.offset(entry) >= site.end) {
-        break;
-      }
-      if (edits.reach(entry) <= site.offset) {
-        continue;
-      }
+    for (int i = from; i < to; i++) {
+      long entry = entries.buffer[i];
       if (EditTable.isSubstitution(entry)) {
         judgeInPlace(site, visit, entry, edits.substitute(entry, site.offset, site.window));
       } else {

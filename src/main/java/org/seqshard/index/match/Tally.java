@@ -5,15 +5,16 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.index.text.Roster;
 
 /**
- * Counts by sample id, added to 64 samples at a time. Each sample has a byte of a word, so eight
- * additions count a hit in any of the 64, without a branch. Over many words these are loops that
- * the compiler turns into vector instructions. Full bytes spill into longs.
+ * Counts by sample id. Wide bitmaps of samples go to {@link BitmapSums}. For the others each sample
+ * has a byte of a word, so eight additions count a hit in any of 64 samples, without a branch. Full
+ * bytes spill into longs.
  */
-final class Tally implements Roster.Words {
+final class Tally implements Roster.Samples {
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final int MOST_IN_A_BYTE = 255;
 
   private final long[] selected;
+  private final BitmapSums wide;
 
   /** For each word of ids, eight words of which the nth counts bit n of each of its bytes. */
   private final long[] bytes;
@@ -21,107 +22,74 @@ final class Tally implements Roster.Words {
   /** For each word of ids, at least the greatest of its bytes, and 0 only if it never had any. */
   private final int[] additions;
 
-  /** The last run of words, which is not counted yet. Most motifs have no other. */
-  private long @Nullable [] run;
-
-  private int runStart;
-  private int runEnd;
-
-  /** Like the bytes, but for runs, and with the nth word of each eight in an array of its own. */
-  private long @Nullable [][] planes;
-
-  private int runsInPlanes;
   private long @Nullable [] spilled;
 
   /** Takes counts of any sample, but lists only those in this bitmap of ids. */
   Tally(long[] selected) {
     this.selected = selected;
+    wide = new BitmapSums(selected.length);
     bytes = new long[selected.length * Byte.SIZE];
     additions = new int[selected.length];
   }
 
-  /** Adds one for each sample in a word of a bitmap of ids. */
+  @Override
+  public void add(int sample) {
+    int word = sample >>> 6;
+    if (word < additions.length) {
+      bytes[word * Byte.SIZE + (sample & 7)] += 1L << (sample & -Byte.SIZE);
+      noteAddition(word);
+    }
+  }
+
   @Override
   public void add(int word, long samples) {
-    if (word >= selected.length || samples == 0) {
+    if (word >= additions.length || samples == 0) {
       return;
     }
     for (int bit = 0; bit < Byte.SIZE; bit++) {
       bytes[word * Byte.SIZE + bit] += samples >>> bit & LOW_BITS;
     }
+    noteAddition(word);
+  }
+
+  private void noteAddition(int word) {
     if (++additions[word] == MOST_IN_A_BYTE) {
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        spill(word, bit, bytes[word * Byte.SIZE + bit]);
-        bytes[word * Byte.SIZE + bit] = 0;
-      }
-      additions[word] = 1;
+      spill(word);
     }
   }
 
-  void add(int sample) {
-    add(sample >>> 6, 1L << sample);
-  }
-
-  @Override
-  public long[] run(int firstWord, int endWord) {
-    if (run == null) {
-      run = new long[selected.length];
-    } else {
-      countRun(run);
-    }
-    runStart = Math.min(firstWord, run.length);
-    runEnd = Math.min(endWord, run.length);
-    return run;
-  }
-
-  private void countRun(long[] words) {
-    if (planes == null) {
-      planes = new long[Byte.SIZE][words.length];
-    }
-    for (int bit = 0; bit < Byte.SIZE; bit++) {
-      addBits(words, bit, planes[bit], runStart, runEnd);
-    }
-    if (++runsInPlanes == MOST_IN_A_BYTE) {
-      spillPlanes(planes);
-    }
-  }
-
-  private static void addBits(long[] words, int bit, long[] plane, int from, int to) {
-    for (int word = from; word < to; word++) {
-      plane[word] += words[word] >>> bit & LOW_BITS;
-    }
-  }
-
-  private void spillPlanes(long[][] full) {
-    for (int bit = 0; bit < Byte.SIZE; bit++) {
-      for (int word = 0; word < selected.length; word++) {
-        spill(word, bit, full[bit][word]);
-      }
-      Arrays.fill(full[bit], 0);
-    }
-    runsInPlanes = 0;
-  }
-
-  private void spill(int word, int bit, long counts) {
+  private void spill(int word) {
     if (spilled == null) {
       spilled = new long[selected.length * Long.SIZE];
     }
-    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-      spilled[word * Long.SIZE + shift + bit] += counts >>> shift & MOST_IN_A_BYTE;
+    for (int place = 0; place < Long.SIZE; place++) {
+      spilled[word * Long.SIZE + place] += inByte(word, place);
     }
+    Arrays.fill(bytes, word * Byte.SIZE, (word + 1) * Byte.SIZE, 0);
+    additions[word] = 1;
   }
 
-  private long inRun(int word) {
-    return run != null && word >= runStart && word < runEnd ? run[word] : 0;
+  private long inByte(int word, int place) {
+    return bytes[word * Byte.SIZE + (place & 7)] >>> (place & -Byte.SIZE) & MOST_IN_A_BYTE;
   }
 
-  /** Whether a word's samples may have any count beside that of the last run. */
+  @Override
+  public long[] room(int firstWord, int endWord) {
+    return wide.room(Math.min(firstWord, selected.length), Math.min(endWord, selected.length));
+  }
+
+  @Override
+  public void add(long[] samples) {
+    wide.add(samples);
+  }
+
+  /** Whether a word's samples may have any count beside its {@link BitmapSums#ones}. */
   private boolean hasMore(int word) {
-    return planes != null || additions[word] != 0;
+    return wide.hasMore() || additions[word] != 0;
   }
 
   private long counted(int word) {
-    return selected[word] & (hasMore(word) ? -1 : inRun(word));
+    return selected[word] & (hasMore(word) ? -1 : wide.ones(word));
   }
 
   /** At least as many as {@link #list} gives. */
@@ -135,25 +103,29 @@ final class Tally implements Roster.Words {
 
   /** Writes the samples with a count, and it, from a row on, and returns the row after them. */
   int list(long[] samples, long[] counts, int firstRow) {
+    long[] more = wide.hasMore() ? new long[Long.SIZE] : null;
     int row = firstRow;
     for (int word = 0; word < selected.length; word++) {
-      long last = inRun(word);
-      boolean more = hasMore(word);
+      long ones = wide.ones(word);
+      boolean hasBytes = additions[word] != 0;
+      if (more != null) {
+        Arrays.fill(more, 0);
+        wide.addMore(word, selected[word], more);
+      }
       for (long rest = counted(word); rest != 0; rest &= rest - 1) {
-        int sample = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        samples[row] = sample;
-        counts[row] = (last >>> sample & 1) + (more ? earlier(word, sample) : 0);
+        int place = Long.numberOfTrailingZeros(rest);
+        samples[row] = word * Long.SIZE + place;
+        counts[row] =
+            (ones >>> place & 1)
+                + (more == null ? 0 : more[place])
+                + (hasBytes ? narrow(word, place) : 0);
         row += Long.signum(counts[row]);
       }
     }
     return row;
   }
 
-  private long earlier(int word, int sample) {
-    int bit = sample % Byte.SIZE;
-    int shift = sample % Long.SIZE - bit;
-    return (bytes[word * Byte.SIZE + bit] >>> shift & MOST_IN_A_BYTE)
-        + (planes == null ? 0 : planes[bit][word] >>> shift & MOST_IN_A_BYTE)
-        + (spilled == null ? 0 : spilled[sample]);
+  private long narrow(int word, int place) {
+    return inByte(word, place) + (spilled == null ? 0 : spilled[word * Long.SIZE + place]);
   }
 }

@@ -57,7 +57,10 @@ final class TrackVerdicts {
 
   @SuppressWarnings("ReferenceEquality") // A scan makes each pattern once.
   Verdict judge(Marks marks, int anchor, int offset, Pattern pattern) {
-    if (marks != lastMarks || anchor != lastAnchor || offset != lastOffset || pattern != lastPattern) {
+    if (marks != lastMarks
+        || anchor != lastAnchor
+        || offset != lastOffset
+        || pattern != lastPattern) {
       lastMarks = marks;
       lastAnchor = anchor;
       lastOffset = offset;

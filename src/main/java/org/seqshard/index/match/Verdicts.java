@@ -103,7 +103,12 @@ final class Verdicts {
   }
 
   Verdict judge(
-      Marks[] ofTracks, int itsAnchor, int itsOffset, Pattern itsPattern, int mismatches, Strand strand) {
+      Marks[] ofTracks,
+      int itsAnchor,
+      int itsOffset,
+      Pattern itsPattern,
+      int mismatches,
+      Strand strand) {
     marks = ofTracks;
     anchor = itsAnchor;
     offset = itsOffset;

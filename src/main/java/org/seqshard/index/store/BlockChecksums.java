@@ -27,17 +27,21 @@ final class BlockChecksums {
     // A page that cannot be read fails a copy with an error, but would end the JVM inside CRC32C.
     byte[] copy = COPY.get();
     if (bytes == BLOCK_BYTES) {
-      // A loop of a constant length is unrolled in place, and a third faster than a bulk copy.
-      MemorySegment whole = body.asSlice(at, BLOCK_BYTES);
-      for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
-        LONGS.set(copy, i, whole.get(FileFormat.LONG, i));
-      }
+      copy(body, at, copy, 0);
     } else {
       MemorySegment.copy(body, FileFormat.BYTE, at, copy, 0, bytes);
     }
     var crc = new CRC32C();
     crc.update(copy, 0, bytes);
     return checksum(crc, block);
+  }
+
+  /** A loop of a constant length is unrolled in place, and a third faster than a bulk copy. */
+  static void copy(MemorySegment body, long blockAt, byte[] target, int targetAt) {
+    MemorySegment block = body.asSlice(blockAt, BLOCK_BYTES);
+    for (int i = 0; i < BLOCK_BYTES; i += Long.BYTES) {
+      LONGS.set(target, targetAt + i, block.get(FileFormat.LONG, i));
+    }
   }
 
   /** With its number, a block and its checksum do not pass in another block's place. */

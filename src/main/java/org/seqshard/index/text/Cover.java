@@ -11,6 +11,7 @@ public final class Cover {
   static final int FLAG_BITS = 2;
 
   private static final int FEW_WORDS = 4;
+  private static final int FEW_EVENTS = 4;
 
   private final LaneSets sets;
   private final int offsetShift;
@@ -30,22 +31,33 @@ public final class Cover {
     lanes.clear(sets.words());
   }
 
+  /** Asks for the events, through which the next two search. */
   public void fetch(Prefetch prefetch) {
-    events.fetchAll(prefetch);
+    prefetch.keep(events.touchAll());
   }
 
-  /** Asks for what a move to an offset will read first. */
-  public void fetchLanes(int offset, Prefetch prefetch) {
+  /** Asks for the event of an offset, and guesses which it is. */
+  public int fetchEvent(int offset, Prefetch prefetch) {
+    int guess = events.guessFloor(0, events.size(), last(offset));
+    events.fetch(Math.max(0, guess - FEW_EVENTS), Math.min(events.size() - 1, guess + 1), prefetch);
+    return guess;
+  }
+
+  /** Asks for the sets that a move to an event will read first. */
+  public void fetchLanes(int event, Prefetch prefetch) {
     // With few words, a set is not worth the search.
-    int whole = sets.words() > FEW_WORDS ? lastWhole(eventAt(offset, 0), -1) : -1;
-    if (whole >= 0) {
-      sets.fetch(code(whole), prefetch);
+    for (int i = event; i >= Math.max(0, event - FEW_EVENTS) && sets.words() > FEW_WORDS; i--) {
+      long entry = events.get(i);
+      sets.fetch(code(entry), prefetch);
+      if ((entry & WHOLE) != 0) {
+        break;
+      }
     }
   }
 
-  /** The last event at or before an offset, if it is not before this one. */
-  private int eventAt(int offset, int first) {
-    return events.floor(first, events.size(), ((offset + 1L) << offsetShift) - 1);
+  /** The greatest entry that an event at an offset may have. */
+  private long last(int offset) {
+    return ((offset + 1L) << offsetShift) - 1;
   }
 
   /** The last event up to one whose set is whole, but not one before another. */
@@ -60,22 +72,29 @@ public final class Cover {
   /** Moves to the segment that has an offset. */
   public Cover at(int offset) {
     if (offset < start || offset >= end) {
-      moveTo(offset);
+      moveTo(events.floor(offset >= end ? event + 1 : 0, events.size(), last(offset)));
     }
     return this;
   }
 
-  private void moveTo(int offset) {
-    int known = offset >= end ? event : -1;
-    int target = eventAt(offset, known + 1);
+  /** The same, after {@link #fetchEvent} has guessed the offset's event. */
+  public Cover at(int offset, int guess) {
+    if (guess != event && guess >= 0) {
+      moveTo(guess);
+    }
+    return at(offset);
+  }
+
+  private void moveTo(int target) {
+    int known = target > event ? event : -1;
     int from = lastWhole(target, known);
     if (from > known) {
-      sets.read(code(from), lanes);
+      sets.read(code(events.get(from)), lanes);
     } else if (from < 0) {
       lanes.clear(sets.words());
     }
     for (int next = from + 1; next <= target; next++) {
-      sets.toggle(code(next), lanes);
+      sets.toggle(code(events.get(next)), lanes);
     }
     event = target;
     start = target < 0 ? 0 : offset(target);
@@ -83,8 +102,8 @@ public final class Cover {
     flagged = target >= 0 && (events.get(target) & FLAGGED) != 0;
   }
 
-  private int code(int event) {
-    return (int) ((events.get(event) & ~(-1L << offsetShift)) >>> FLAG_BITS);
+  private int code(long entry) {
+    return (int) ((entry & ~(-1L << offsetShift)) >>> FLAG_BITS);
   }
 
   private int offset(int event) {

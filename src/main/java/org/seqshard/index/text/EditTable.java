@@ -1,5 +1,6 @@
 package org.seqshard.index.text;
 
+import com.carrotsearch.hppc.LongArrayList;
 import org.seqshard.index.dna.Bases;
 
 /**
@@ -14,6 +15,9 @@ public final class EditTable {
 
   /** Kinds below this are substitutions. The others reach up to 4, 8, 16 and 32 offsets. */
   static final int SUBSTITUTIONS = 4;
+
+  /** For each kind, from the low byte on, how many offsets it reaches. */
+  private static final long REACHES = 0x2010_0804_0101_0101L;
 
   /** The bytes that hold how many bases an edit removes and adds. */
   static final int SHAPE_BYTES = 2;
@@ -69,7 +73,7 @@ public final class EditTable {
   /** From this offset on, an edit has no starts and removes nothing. */
   public int reach(long entry) {
     int kind = kind(entry);
-    return offset(entry) + (kind < SUBSTITUTIONS ? 1 : 1 << (kind - 2));
+    return offset(entry) + (int) (REACHES >>> (Byte.SIZE * kind) & 0xff);
   }
 
   private static int kind(long entry) {
@@ -90,25 +94,14 @@ public final class EditTable {
     return (int) ((entry & ~(-1L << offsetShift)) >>> KIND_BITS);
   }
 
-  /**
-   * Asks for what {@link #edit} will read of those from an index on that matter from one offset up
-   * to another. Returns the index of the first that may.
-   */
-  public int fetchLetters(int first, int from, int to, Prefetch prefetch) {
-    int reaching = first;
-    for (int i = first; i < size(); i++) {
-      long entry = entry(i);
-      if (offset(entry) >= to) {
-        break;
-      } else if (reach(entry) <= from) {
-        reaching += i == reaching ? 1 : 0;
-      } else if (!isSubstitution(entry)) {
-        // The others' lie next to it.
-        sets.fetch(code(entry), prefetch);
-        break;
-      }
-    }
-    return reaching;
+  /** Appends the entries from an index on that lie before an offset. */
+  public void copyBefore(int first, int offset, LongArrayList target) {
+    entries.copyBelow(first, (long) offset << offsetShift, target);
+  }
+
+  /** Asks for what {@link #edit} and {@link #carriers} will read, of any but a substitution. */
+  public void fetchLetters(long entry, Prefetch prefetch) {
+    sets.fetch(code(entry), prefetch);
   }
 
   public Edit edit(long entry) {

@@ -24,10 +24,18 @@ public final class LaneBitmap {
     to = 0;
   }
 
+  /** Like {@link #clear}, but leaves some words for the caller to overwrite. */
+  void cover(int capacity, int firstWord, int endWord) {
+    if (words.length < capacity || from < firstWord || to > endWord) {
+      clear(capacity);
+    }
+    from = firstWord;
+    to = endWord;
+  }
+
   /** Makes it all of so many lanes, at least one. */
   public void fill(int lanes) {
-    clear(Bits.words(lanes));
-    to = Bits.words(lanes);
+    cover(Bits.words(lanes), 0, Bits.words(lanes));
     Arrays.fill(words, 0, to, -1);
     words[to - 1] >>>= -lanes;
   }
@@ -88,9 +96,7 @@ public final class LaneBitmap {
 
   /** Becomes a copy of another. */
   public void set(LaneBitmap other) {
-    clear(other.words.length);
-    from = other.from;
-    to = other.to;
+    cover(other.words.length, other.from, other.to);
     System.arraycopy(other.words, from, words, from, to - from);
   }
 

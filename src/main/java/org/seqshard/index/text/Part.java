@@ -1,7 +1,6 @@
 package org.seqshard.index.text;
 
 import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
-import static org.seqshard.index.store.FileFormat.BYTE;
 import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.lang.foreign.MemorySegment;
@@ -16,13 +15,13 @@ import org.seqshard.index.store.StoredFile;
 public final class Part {
   static final int COLUMN_HEADER_BYTES = 16;
 
-  private static final int LINE_BYTES = 64;
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(BLOCK_BYTES);
 
   private final StoredFile file;
   private final long start;
   private final long end;
   private final long firstPageAt;
+  private final int lastWholePage;
   private final long[] checkedPages;
 
   Part(StoredFile file, long start, long end) {
@@ -31,6 +30,7 @@ public final class Part {
     this.start = start;
     this.end = end;
     this.firstPageAt = start & -BLOCK_BYTES;
+    this.lastWholePage = page(Math.min(end, file.size() - BLOCK_BYTES));
     this.checkedPages = new long[(page(end) >>> 6) + 1];
   }
 
@@ -70,6 +70,10 @@ public final class Part {
     fetch(start, start + (long) COLUMN_HEADER_BYTES * columns - 1, prefetch);
   }
 
+  StoredFile file() {
+    return file;
+  }
+
   MemorySegment bytes() {
     return file.read(start, end - start);
   }
@@ -84,7 +88,7 @@ public final class Part {
   }
 
   void fetch(long first, long last, Prefetch prefetch) {
-    for (int page = page(first); page <= page(last); page++) {
+    for (int page = page(first); page <= Math.min(page(last), lastWholePage); page++) {
       if (!Bits.get(checkedPages, page)) {
         prefetch.add(this, page);
       }
@@ -94,41 +98,19 @@ public final class Part {
   void check(int page) {
     if (!Bits.get(checkedPages, page)) {
       file.check(pageAt(page), 1);
-      Bits.flip(checkedPages, page);
+      passed(page);
     }
   }
 
-  /** Loads all that checking a page will read. The result means nothing, but must be used. */
-  int touch(int page) {
-    MemorySegment body = file.unchecked();
-    long at = pageAt(page);
-    int read = file.touchChecksum(at);
-    if (at + BLOCK_BYTES <= body.byteSize()) {
-      MemorySegment bytes = body.asSlice(at, BLOCK_BYTES);
-      for (int line = 0; line < BLOCK_BYTES; line += LINE_BYTES) {
-        read += bytes.get(BYTE, line);
-      }
-    }
-    return read;
-  }
-
-  /** Where a stretch of checked bytes starts that reaches this checked byte. */
-  long checkedFrom(long place) {
-    int page = page(place);
-    return pageAt(page + 1 - Long.numberOfLeadingZeros(~(checkedPages[page >>> 6] << ~page)));
-  }
-
-  /** Where a stretch of checked bytes ends that goes on from this checked byte. */
-  long checkedUpTo(long place) {
-    int page = page(place);
-    return pageAt(page + Long.numberOfTrailingZeros(~(checkedPages[page >>> 6] >>> page)));
+  void passed(int page) {
+    checkedPages[page >>> 6] |= 1L << page;
   }
 
   private int page(long place) {
     return (int) ((place - firstPageAt) >> PAGE_SHIFT);
   }
 
-  private long pageAt(int page) {
+  long pageAt(int page) {
     return firstPageAt + ((long) page << PAGE_SHIFT);
   }
 }

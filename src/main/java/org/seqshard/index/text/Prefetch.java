@@ -1,5 +1,7 @@
 package org.seqshard.index.text;
 
+import org.seqshard.index.store.BlockBatch;
+
 /**
  * Brings pages of mapped files, with their checksums, into the CPU's cache many at a time. Java has
  * no prefetch instruction, but in a tight loop of independent reads a miss was measured at 20 ns,
@@ -10,11 +12,13 @@ public final class Prefetch {
 
   private final Part[] parts = new Part[CAPACITY];
   private final int[] pages = new int[CAPACITY];
+  private final BlockBatch batch = new BlockBatch();
   private int size;
 
-  /** Keeps the compiler from dropping the reads. */
-  private int sum;
+  @SuppressWarnings("UnusedVariable")
+  private long kept;
 
+  /** Takes a page that is not the short last one of its file. */
   void add(Part part, int page) {
     if (size > 0 && pages[size - 1] == page && parts[size - 1] == part) {
       return;
@@ -26,16 +30,34 @@ public final class Prefetch {
     }
   }
 
-  /** Reads whatever has been added. */
+  /** Takes what was read only to load it, so that the compiler cannot drop the reads. */
+  void keep(long read) {
+    kept += read;
+  }
+
+  /** Reads and checks whatever has been added. */
   public void run() {
-    int read = sum;
-    for (int i = 0; i < size; i++) {
-      read += parts[i].touch(pages[i]);
-    }
-    sum = read;
-    for (int i = 0; i < size; i++) {
-      parts[i].check(pages[i]);
+    int count = size;
+    if (count == 0) {
+      return;
     }
     size = 0;
+    int read = 0;
+    for (int i = 0; i < count; i++) {
+      read += BlockBatch.touch(parts[i].file(), parts[i].pageAt(pages[i]));
+    }
+    keep(read);
+    batch.start(count);
+    for (int i = 0; i < count; i++) {
+      batch.add(parts[i].file(), parts[i].pageAt(pages[i]));
+    }
+    boolean passes = batch.passes();
+    for (int i = 0; i < count; i++) {
+      if (passes) {
+        parts[i].passed(pages[i]);
+      } else {
+        parts[i].check(pages[i]);
+      }
+    }
   }
 }

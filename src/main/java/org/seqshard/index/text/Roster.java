@@ -23,12 +23,17 @@ public final class Roster {
   /** With fewer words, each is given alone. */
   private static final int WORDS_A_RUN = 16;
 
-  /** Takes words of a bitmap of sample ids. */
-  public interface Words {
+  /** Takes samples, one at a time or as parts of a bitmap of ids. */
+  public interface Samples {
+    void add(int sample);
+
     void add(int word, long samples);
 
-    /** An array by word, in which the caller sets those from one up to another that it has. */
-    long[] run(int firstWord, int endWord);
+    /** A bitmap of any length, in which the caller sets all from one word up to another. */
+    long[] room(int firstWord, int endWord);
+
+    /** Takes back the {@link #room}. */
+    void add(long[] samples);
   }
 
   private final int firstSample;
@@ -101,17 +106,17 @@ public final class Roster {
   }
 
   /** Gives the sample of each lane in a bitmap. */
-  public void samplesOf(LaneBitmap lanes, Words sink) {
+  public void samplesOf(LaneBitmap lanes, Samples sink) {
     int end = Math.min(lanes.to, Bits.words(direct));
     int firstWord = firstSample >>> 6;
     int word = lanes.from;
     long carried = 0;
     if (end - word > WORDS_A_RUN) {
-      long[] run = sink.run(firstWord + word, firstWord + end - 1);
-      for (int last = Math.min(end - 1, run.length - firstWord); word < last; word++) {
-        run[firstWord + word] = lanes.words[word] << firstSample | carried;
-        carried = lanes.words[word] >>> 1 >>> ~firstSample;
-      }
+      long[] run = sink.room(firstWord + word, firstWord + end - 1);
+      shift(lanes.words, word, Math.min(end - 1, run.length - firstWord), run);
+      sink.add(run);
+      word = end - 1;
+      carried = lanes.words[word - 1] >>> 1 >>> ~firstSample;
     }
     for (; word < end; word++) {
       long bits = lanes.words[word] & directLanes(word);
@@ -119,9 +124,42 @@ public final class Roster {
       carried = bits >>> 1 >>> ~firstSample;
     }
     sink.add(firstWord + end, carried);
-    for (int lane = lanes.next(direct); lane >= 0; lane = lanes.next(lane + 1)) {
-      int sample = sample(lane);
-      sink.add(sample >>> 6, 1L << sample);
+    for (word = Math.max(lanes.from, direct >>> 6); word < lanes.to; word++) {
+      long bits = lanes.words[word] & (word == direct >>> 6 ? -1L << direct : -1);
+      if (bits != 0) {
+        addListed(word * Long.SIZE - direct, bits, sink);
+      }
     }
+  }
+
+  /** Turns words of direct lanes into words of samples. No lane lies before the first. */
+  private void shift(long[] lanes, int from, int to, long[] samples) {
+    if (from >= to) {
+      return;
+    }
+    int firstWord = firstSample >>> 6;
+    int up = firstSample & 63;
+    System.arraycopy(lanes, from, samples, firstWord + from, to - from);
+    if (up != 0) {
+      long carried = 0;
+      for (int word = firstWord + from; word < firstWord + to; word++) {
+        long bits = samples[word];
+        samples[word] = bits << up | carried;
+        carried = bits >>> -up;
+      }
+    }
+  }
+
+  private void addListed(int first, long lanes, Samples sink) {
+    listed.check(
+        first + Long.numberOfTrailingZeros(lanes), first + 63 - Long.numberOfLeadingZeros(lanes));
+    for (long rest = lanes; rest != 0; rest &= rest - 1) {
+      sink.add((int) listed.unchecked(first + Long.numberOfTrailingZeros(rest)));
+    }
+  }
+
+  /** Asks for what {@link #samplesOf} may read, unless that is much. */
+  public void fetch(Prefetch prefetch) {
+    listed.fetchAll(prefetch);
   }
 }
