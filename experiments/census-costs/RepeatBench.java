@@ -227,6 +227,7 @@ public final class RepeatBench implements Function<String, IntFunction<double[]>
   private String motif(String kind, SplittableRandom random) {
     return switch (kind) {
       case "alu" -> motifs.alu(random);
+      case "repeat" -> motifs.repeat(random);
       case "l1" -> motifs.l1(random);
       case "satellite" -> motifs.satellite(random);
       case "microsatellite" -> Motifs.microsatellite(random);

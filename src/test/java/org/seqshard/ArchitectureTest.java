@@ -85,7 +85,7 @@ class ArchitectureTest {
     noClasses()
         .that()
         .haveNameNotMatching(
-            ".*index\\.(text\\.(Part|Prefetch)|suffix\\.(Lines|Run)|regions\\.(RegionBlock|BinTable|Pool)|sections\\.BlockCursor|marks\\.MarkBlock)")
+            ".*index\\.(store\\.BlockBatch|text\\.Part|suffix\\.(Lines|Run)|regions\\.(RegionBlock|BinTable|Pool)|sections\\.BlockCursor|marks\\.MarkBlock)")
         .should()
         .callMethod(StoredFile.class, "unchecked")
         .check(SOURCE);

@@ -13,7 +13,7 @@ final class BitmapSums {
   private final int words;
 
   /** Those at 2n and 2n + 1 count 2^n times. */
-  private long @Nullable [][] held = new long[2][];
+  private long[] @Nullable [] held = new long[2][];
 
   private final ArrayDeque<long[]> spare = new ArrayDeque<>(2);
   private long added;

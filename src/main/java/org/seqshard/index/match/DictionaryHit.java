@@ -35,14 +35,6 @@ final class DictionaryHit {
   void judge(FamilyVerdicts verdicts) {
     Pattern pattern = matcher.pattern();
     int anchor = anchor();
-    // Marks know no inserted starts, but do know the window at the start before them.
-    if (anchor < offset
-        && offset + pattern.sets().length > anchor + Bases.WINDOW
-        && verdicts.readsMarks()) {
-      onPlus = verdicts.unknown();
-      onMinus = onPlus;
-      return;
-    }
     onPlus = verdicts.judge(anchor, offset, pattern, mismatches, Strand.PLUS);
     onMinus =
         verdicts.byStrand()

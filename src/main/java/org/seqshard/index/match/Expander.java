@@ -41,6 +41,7 @@ final class Expander {
   private final Cancellation cancellation;
   private final Prefetch prefetch = new Prefetch();
   private final Settler settler;
+  private final @Nullable Shortcut shortcut;
 
   /** The wave's candidates that the marks allow. */
   private final LongArrayList kept = new LongArrayList();
@@ -49,7 +50,13 @@ final class Expander {
   private final List<LongMatches.Probed> longCandidates = new ArrayList<>();
   private @Nullable TextIndex text;
 
-  Expander(List<Pattern> patterns, Verdicts verdicts, HitOutput output, Cancellation cancellation) {
+  Expander(
+      List<Pattern> patterns,
+      Verdicts verdicts,
+      HitOutput output,
+      @Nullable Shortcut shortcut,
+      Cancellation cancellation) {
+    this.shortcut = shortcut;
     this.patterns = patterns;
     this.matchers = new Matcher[patterns.size()];
     this.verdicts = verdicts;
@@ -62,6 +69,9 @@ final class Expander {
     this.text = text;
     verdicts.enter(range);
     output.enter(range);
+    if (shortcut != null) {
+      shortcut.enter(range);
+    }
   }
 
   /** Takes ascending candidates of the range. */
@@ -70,7 +80,7 @@ final class Expander {
       cancellation.check();
       end = waveEnd(candidates, wave, to);
       List<Marked> marked = mark(candidates, wave, end);
-      List<Located> located = locate(candidates, marked);
+      List<Located> located = locate(shortcut == null ? marked : uncounted(marked, shortcut));
       prefetch.run();
       List<Opened> opened = open(located);
       prefetch.run();
@@ -92,6 +102,7 @@ final class Expander {
 
   private List<Marked> mark(long[] candidates, int from, int to) {
     List<Marked> families = new ArrayList<>();
+    kept.elementsCount = 0;
     for (int i = from; i < to; ) {
       int first = i;
       int key = Candidate.key(candidates[i]);
@@ -99,32 +110,54 @@ final class Expander {
         i++;
       }
       FamilyVerdicts ofFamily = verdicts.family(key);
+      int keptBefore = kept.size();
       if (ofFamily != null) {
-        families.add(new Marked(key, first, i, ofFamily));
+        keepPossible(candidates, first, i, ofFamily);
+        if (kept.size() > keptBefore) {
+          families.add(new Marked(key, keptBefore, kept.size(), ofFamily));
+        }
       }
     }
     return families;
   }
 
-  private List<Located> locate(long[] candidates, List<Marked> families) {
-    List<Located> located = new ArrayList<>();
-    kept.elementsCount = 0;
+  private void keepPossible(long[] candidates, int from, int to, FamilyVerdicts family) {
+    for (int i = from; i < to && Candidate.offset(candidates[i]) < family.possibleEnd(); i++) {
+      boolean repeated = i > 0 && candidates[i] == candidates[i - 1];
+      if (!repeated && family.possible(Candidate.offset(candidates[i]))) {
+        kept.add(candidates[i]);
+      }
+    }
+  }
+
+  /** Counts what the shortcut can, and keeps the rest. */
+  private List<Marked> uncounted(List<Marked> families, Shortcut counter) {
+    counter.fetch(kept);
+    List<Marked> rest = new ArrayList<>();
+    int end = 0;
     for (Marked family : families) {
-      int first = kept.size();
-      int end = family.verdicts().possibleEnd();
-      for (int i = family.from(); i < family.to() && Candidate.offset(candidates[i]) < end; i++) {
-        int offset = Candidate.offset(candidates[i]);
-        boolean repeated = i > 0 && candidates[i] == candidates[i - 1];
-        if (!repeated && family.verdicts().possible(offset)) {
-          kept.add(candidates[i]);
+      int first = end;
+      for (int i = family.from(); i < family.to(); i++) {
+        long candidate = kept.buffer[i];
+        Matcher matcher = matcher(Candidate.pattern(candidate));
+        if (matcher.isLong()
+            || !counter.count(i, matcher, Candidate.offset(candidate), family.verdicts())) {
+          kept.buffer[end++] = candidate;
         }
       }
-      if (kept.size() > first) {
-        FamilyText parts = requireNonNull(text).family(family.key());
-        parts.fetchHeaders(prefetch);
-        located.add(
-            new Located(new Marked(family.key(), first, kept.size(), family.verdicts()), parts));
+      if (end > first) {
+        rest.add(new Marked(family.key(), first, end, family.verdicts()));
       }
+    }
+    return rest;
+  }
+
+  private List<Located> locate(List<Marked> families) {
+    List<Located> located = new ArrayList<>(families.size());
+    for (Marked family : families) {
+      FamilyText parts = requireNonNull(text).family(family.key());
+      parts.fetchHeaders(prefetch);
+      located.add(new Located(family, parts));
     }
     return located;
   }
@@ -159,7 +192,11 @@ final class Expander {
         sites.add(new Site(matcher, offset, family.dictionary(), candidates.verdicts()));
       }
     }
-    for (Block block : family.text().blocks()) {
+    List<Block> blocks = family.text().blocks();
+    if (shortcut != null) {
+      shortcut.learn(candidates.key(), sites, family.dictionary(), blocks);
+    }
+    for (Block block : blocks) {
       cancellation.check();
       var visit = new BlockVisit(candidates.key(), block);
       for (Site site : sites) {

@@ -1,6 +1,7 @@
 package org.seqshard.index.match;
 
 import org.seqshard.common.Strand;
+import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.marks.Marks;
 
@@ -18,18 +19,9 @@ final class FamilyVerdicts {
     this.possibleEnd = possibleEnd;
   }
 
-  boolean readsMarks() {
-    return marks.length > 0;
-  }
-
   /** See {@link Verdicts#byStrand}. */
   boolean byStrand() {
     return verdicts.byStrand();
-  }
-
-  /** See {@link Verdicts#unknown}. */
-  Verdict unknown() {
-    return verdicts.unknown();
   }
 
   /** No row starts at this offset, or after it. */
@@ -57,11 +49,18 @@ final class FamilyVerdicts {
   }
 
   /**
-   * For the bins that own a match which lies in the window at an anchor.
+   * For the bins that own a match.
    *
-   * @param offset of its first letter, PAM included, counting on from the anchor
+   * @param anchor the offset, or for a start in inserted letters that of the start before them
+   * @param offset of its first letter, PAM included
    */
   Verdict judge(int anchor, int offset, Pattern pattern, int mismatches, Strand strand) {
+    // Marks know no inserted starts, but do know the window at the start before them.
+    if (anchor < offset
+        && offset + pattern.sets().length > anchor + Bases.WINDOW
+        && marks.length > 0) {
+      return verdicts.unknown();
+    }
     return verdicts.judge(marks, anchor, offset, pattern, mismatches, strand);
   }
 }

@@ -116,6 +116,14 @@ final class HitOutput {
     return carriers;
   }
 
+  /**
+   * The counts, if a hit needs nothing for them but its samples and its place in the dictionary.
+   */
+  @Nullable SampleCounts plainCounts() {
+    boolean plain = counts != null && counts.isPlain() && !tellsSequences && !tellsMismatches;
+    return plain && !reads(scan, Field.STRAND) ? counts : null;
+  }
+
   /** Whether other text in a hit's place, that matches with so many mismatches, gives its rows. */
   boolean isAlike(DictionaryHit hit, int mismatches) {
     return !tellsSequences && (!tellsMismatches || mismatches == hit.mismatches);

@@ -31,7 +31,9 @@ public final class MatchScan {
       Consumer<RowBatch> sink) {
     var verdicts = new Verdicts(scan);
     var output = new HitOutput(scan, verdicts.samples(), sink, cancellation);
-    var expander = new Expander(patterns, verdicts, output, cancellation);
+    int motifs = scan.getLeft().getMatches().getMotifsCount();
+    Shortcut shortcut = Shortcut.of(output, motifs, candidates == null ? 0 : candidates.length);
+    var expander = new Expander(patterns, verdicts, output, shortcut, cancellation);
     var scanner =
         candidates == null ? new DictionaryScanner(patterns, expander, cancellation) : null;
     for (BinRange range : ranges) {

@@ -38,6 +38,11 @@ record Matcher(Pattern pattern, Probe[] windows, long[] pamBits) {
     return pattern.probe().maxMismatches();
   }
 
+  /** Of a pattern that is not long. */
+  boolean matches(long window) {
+    return mismatches(0, window) <= maxMismatches();
+  }
+
   /** The mismatches in one of the pattern's windows, or {@link #NO_MATCH} if a PAM differs. */
   int mismatches(int window, long text) {
     long bits = windows[window].mismatchBits(text);

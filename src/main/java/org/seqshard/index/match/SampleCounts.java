@@ -81,6 +81,20 @@ final class SampleCounts {
     int group = motifs > 1 ? hit.matcher.pattern().motif() : 0;
     group = group * mismatchCounts + (mismatchCounts > 1 ? hit.mismatches : 0);
     group = group * strands + (strands > 1 && strand == Strand.MINUS ? 1 : 0);
+    return ofGroup(group);
+  }
+
+  /** Whether groups are by motif at most, and so few that all are sent at the end. */
+  boolean isPlain() {
+    return byGroup.length == motifs && (long) motifs * sampleWords * Long.SIZE <= MAX_COUNTERS;
+  }
+
+  /** Of counts that are {@link #isPlain plain}. */
+  Tally of(int motif) {
+    return ofGroup(motifs > 1 ? motif : 0);
+  }
+
+  private Tally ofGroup(int group) {
     Tally counts = byGroup[group];
     if (counts == null) {
       if ((long) used.size() * sampleWords * Long.SIZE > MAX_COUNTERS) {
@@ -98,6 +112,7 @@ final class SampleCounts {
   }
 
   void flush() {
+    Arrays.sort(used.buffer, 0, used.size());
     int step = Math.max(1, BATCH_ROWS / Math.max(1, sampleWords * Long.SIZE));
     for (int from = 0; from < used.size(); from += step) {
       send(Arrays.copyOfRange(used.buffer, from, Math.min(used.size(), from + step)));

@@ -141,7 +141,7 @@ final class Settler {
     if (site.offset >= edit.endStart()) {
       return;
     }
-    long window = edit.window(site.offset, site.window, site.dictionary);
+    long window = edit.window(site.offset, site.window, site.dictionary::window);
     if (edit.shifts()) {
       addEdited(site.hit(window, site.matcher.mismatches(0, window), edit), visit, entry);
     } else {

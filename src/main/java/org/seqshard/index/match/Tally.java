@@ -23,6 +23,7 @@ final class Tally implements Roster.Samples {
   private final int[] additions;
 
   private long @Nullable [] spilled;
+  private @Nullable StepSums steps;
 
   /** Takes counts of any sample, but lists only those in this bitmap of ids. */
   Tally(long[] selected) {
@@ -59,14 +60,27 @@ final class Tally implements Roster.Samples {
   }
 
   private void spill(int word) {
-    if (spilled == null) {
-      spilled = new long[selected.length * Long.SIZE];
-    }
+    long[] counts = spilled();
     for (int place = 0; place < Long.SIZE; place++) {
-      spilled[word * Long.SIZE + place] += inByte(word, place);
+      counts[word * Long.SIZE + place] += inByte(word, place);
     }
     Arrays.fill(bytes, word * Byte.SIZE, (word + 1) * Byte.SIZE, 0);
     additions[word] = 1;
+  }
+
+  private long[] spilled() {
+    if (spilled == null) {
+      spilled = new long[selected.length * Long.SIZE];
+    }
+    return spilled;
+  }
+
+  StepSums steps() {
+    if (steps == null) {
+      steps = new StepSums(spilled(), wide);
+      Arrays.setAll(additions, word -> Math.max(1, additions[word]));
+    }
+    return steps;
   }
 
   private long inByte(int word, int place) {
@@ -103,6 +117,9 @@ final class Tally implements Roster.Samples {
 
   /** Writes the samples with a count, and it, from a row on, and returns the row after them. */
   int list(long[] samples, long[] counts, int firstRow) {
+    if (steps != null) {
+      steps.finish();
+    }
     long[] more = wide.hasMore() ? new long[Long.SIZE] : null;
     int row = firstRow;
     for (int word = 0; word < selected.length; word++) {
@@ -114,7 +131,7 @@ final class Tally implements Roster.Samples {
       }
       for (long rest = counted(word); rest != 0; rest &= rest - 1) {
         int place = Long.numberOfTrailingZeros(rest);
-        samples[row] = word * Long.SIZE + place;
+        samples[row] = (long) word * Long.SIZE + place;
         counts[row] =
             (ones >>> place & 1)
                 + (more == null ? 0 : more[place])

@@ -63,7 +63,7 @@ final class EditedBases {
 
   private boolean addIfNearPlain(int key, Dictionary dictionary, Edit edit, int start) {
     long plain = dictionary.window(start);
-    long window = edit.window(start, plain, dictionary);
+    long window = edit.window(start, plain, dictionary::window);
     long difference = window ^ plain;
     int bases = Long.bitCount((difference | difference >>> 1) & Bases.LOW_BITS);
     if (bases == 1) {

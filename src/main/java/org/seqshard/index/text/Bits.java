@@ -33,6 +33,15 @@ final class Bits {
     }
   }
 
+  /** The bits that are set from one word up to another. */
+  static int count(long[] words, int from, int to) {
+    int count = 0;
+    for (int word = from; word < to; word++) {
+      count += Long.bitCount(words[word]);
+    }
+    return count;
+  }
+
   /** How many bits in a row are set from one on, counting no further than the limit. */
   static int run(long[] words, int from, int limit) {
     int word = from >>> 6;

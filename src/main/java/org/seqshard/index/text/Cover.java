@@ -115,6 +115,11 @@ public final class Cover {
     return lanes;
   }
 
+  /** The segment's first offset. */
+  int start() {
+    return start;
+  }
+
   /** The offset after the segment's last. */
   public int end() {
     return end;

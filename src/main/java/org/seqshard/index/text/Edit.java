@@ -2,6 +2,7 @@ package org.seqshard.index.text;
 
 import static org.seqshard.index.dna.Bases.WINDOW;
 
+import java.util.function.IntToLongFunction;
 import org.seqshard.index.dna.Bases;
 
 /**
@@ -53,7 +54,7 @@ public record Edit(int offset, int removed, int added, long letters) {
   }
 
   /** The window at one of its starts, where the dictionary has the plain one. */
-  public long window(int start, long plain, Dictionary dictionary) {
+  public long window(int start, long plain, IntToLongFunction dictionary) {
     int before = offset - start;
     long window =
         before > 0
@@ -64,7 +65,15 @@ public record Edit(int offset, int removed, int added, long letters) {
       return window;
     }
     return window
-        | (shifts() ? dictionary.window(resume()) >>> (2 * after) : plain & -1L >>> (2 * after));
+        | (shifts()
+            ? dictionary.applyAsLong(resume()) >>> (2 * after)
+            : plain & -1L >>> (2 * after));
+  }
+
+  /** A window with another base at one place. */
+  public static long substitute(long window, int place, long base) {
+    int shift = 2 * (WINDOW - 1 - place);
+    return (window & ~(3L << shift)) | base << shift;
   }
 
   /** Writes the text of its starts, given the dictionary's windows at the first and at its end. */

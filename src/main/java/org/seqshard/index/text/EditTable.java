@@ -1,7 +1,6 @@
 package org.seqshard.index.text;
 
 import com.carrotsearch.hppc.LongArrayList;
-import org.seqshard.index.dna.Bases;
 
 /**
  * Reads what {@link EditTableWriter} wrote: a block's edits in dictionary order, each with the
@@ -86,8 +85,7 @@ public final class EditTable {
 
   /** The window at one of a substitution's starts, where the dictionary has the plain one. */
   public long substitute(long entry, int start, long plain) {
-    int shift = 2 * (Bases.WINDOW - 1 - offset(entry) + start);
-    return (plain & ~(3L << shift)) | (entry & 3) << shift;
+    return Edit.substitute(plain, offset(entry) - start, entry & 3);
   }
 
   private int code(long entry) {

@@ -78,7 +78,7 @@ public final class LaneText {
           && edits.offset(entry) > Span.offset(span)
           && block.sets().has(edits.carriers(entry), lane)
           && edits.edit(entry).endStart() > offset) {
-        return edits.edit(entry).window(offset, plain, dictionary);
+        return edits.edit(entry).window(offset, plain, dictionary::window);
       }
     }
     return plain;

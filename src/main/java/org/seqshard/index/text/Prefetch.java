@@ -31,7 +31,7 @@ public final class Prefetch {
   }
 
   /** Takes what was read only to load it, so that the compiler cannot drop the reads. */
-  void keep(long read) {
+  public void keep(long read) {
     kept += read;
   }
 

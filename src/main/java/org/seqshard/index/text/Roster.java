@@ -80,6 +80,19 @@ public final class Roster {
     return direct + listed.size();
   }
 
+  int direct() {
+    return direct;
+  }
+
+  /** Whether a bitmap lacks so few of the direct lanes that those are best listed. */
+  boolean hasNearlyAllDirect(LaneBitmap lanes) {
+    int whole = direct >>> 6;
+    int members = Bits.count(lanes.words, lanes.from, Math.min(lanes.to, whole));
+    members += whole < lanes.to ? Long.bitCount(lanes.words[whole] & directLanes(whole)) : 0;
+    int others = direct - members;
+    return others + 2 < members && (Bits.words(direct) <= WORDS_A_RUN || others < 2 * whole);
+  }
+
   public int sample(int lane) {
     return lane < direct ? firstSample + lane : listed.getInt(lane - direct);
   }
