@@ -207,3 +207,20 @@ These doubts came to nothing:
 | `MemorySegment.load` might only advise, and so not count as a use. | It also reads a byte of each page. A failure is an `UncheckedIOException` or an `InternalError`, and both are caught. |
 | A template is not synced, and now outlives its process. | Its blocks are checked as they are read, and one that is cut short is refused as lost. |
 | Keep-alive pings might count as abuse. | They come every 20 s, and the server permits one a second. |
+
+## The rewritten index, before the full size
+
+A model that had written none of it read the stored text, marks, matches, suffixes, regions, deltas, builds, replicas and upkeep at `f820799`. It looked first for numbers that overflow at 9,000 samples of 3 Gb, and found none, nor a wrong answer or a loss. Positions in files and counts of hits are longs. What is an int is bounded by its container:
+
+| number | bound | at full size |
+| --- | --- | --- |
+| a code of a set of lanes, an offset in a block | a block ends at 16,384 lanes or 786,432 edits | the same |
+| the entries of a suffix run | 2^31, and then a refusal | some 25 million in a full range |
+| a sample's count in a tally | a byte, which spills into a long at 255 | the same |
+| an offset in a family's dictionary | 2^28, and then a refusal | 1.4 million at 1,201 samples, in a satellite |
+
+Only the last grows with the cohort, so it was measured, and that showed [satellites being stored ten times over](landmarks.md#satellites).
+
+The readers of sheets, motif lists, BED, GFF3, GTF and VCF were given some 200 variants of small files, as spreadsheets and editors save them. None was misread in silence, and none crashed.
+
+The compiled classes were searched for methods, fields and proto fields that only tests or nothing use. Four methods went. `BuildRecord.started_millis` is never read, but stays, since it is stored.
