@@ -22,9 +22,7 @@ import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.GenomeReceipt;
-import org.seqshard.common.api.KeptTemplate;
 import org.seqshard.common.api.Outcome;
-import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.RegionOptions;
@@ -55,7 +53,9 @@ import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.ingest.upload.SecondCopies;
 import org.seqshard.ingest.upload.SharedGuide;
 import org.seqshard.ingest.upload.Staging;
+import org.seqshard.ingest.upload.TemplateExchange;
 import org.seqshard.ingest.upload.UploadHolders;
+import org.seqshard.ingest.upload.UploadQueue;
 import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
 import org.slf4j.Logger;
@@ -76,7 +76,10 @@ public final class Loads implements AutoCloseable {
       Executors.newScheduledThreadPool(
           CHORES, Thread.ofPlatform().daemon().name("load-chore-", 0).factory());
   private final Exports exports;
+  private final UploadQueue uploadQueue = new UploadQueue();
+  private final SecondCopies seconds;
   private final Staging staging;
+  private final TemplateExchange templates;
   private final Catalog catalog;
   private final BuildRunner builds;
   private final Batches batches;
@@ -99,8 +102,9 @@ public final class Loads implements AutoCloseable {
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.exports = new Exports(catalog, parts);
     var guide = new SharedGuide(catalog, calls);
-    var seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
-    this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch);
+    this.seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
+    this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch, uploadQueue);
+    this.templates = new TemplateExchange(catalog, uploads.templates(), seconds, uploadQueue);
     this.builds = new BuildRunner(catalog, calls);
     this.turns = new BuildTurns(catalog, calls);
     this.batches = new Batches(catalog, calls, turns, builds);
@@ -170,20 +174,8 @@ public final class Loads implements AutoCloseable {
     return staging.genome(Form.PACKED, raw, fileName, template, secondUrl);
   }
 
-  public TemplateReceipt copyTemplate(TemplateReceipt earlier, String fromUrl, long beside) {
-    return staging.template(earlier, fromUrl, beside);
-  }
-
-  public List<KeptTemplate> keptTemplates() {
-    return staging.keptTemplates();
-  }
-
-  public byte[] templatePiece(String name, long from, int bytes) {
-    return staging.templatePiece(name, from, bytes);
-  }
-
-  public TemplateReceipt uploadTemplate(InputStream raw, Optional<Long> purged) {
-    return staging.template(raw, purged);
+  public TemplateExchange templates() {
+    return templates;
   }
 
   public TrackReceipt uploadTrack(
@@ -264,7 +256,8 @@ public final class Loads implements AutoCloseable {
   @Override
   public void close() {
     chores.shutdownNow();
-    staging.close();
+    uploadQueue.close();
+    seconds.close();
     workers.close();
     readers.close();
   }

@@ -214,7 +214,8 @@ public final class LoadCluster implements AutoCloseable {
           var own = new Spill(scratch)) {
         MemorySegment text =
             read(samples.getFirst().fasta(), in -> DeltaFasta.found(in, "a", words, own));
-        var name = Optional.of(loads.uploadTemplate(streamOf(words), Optional.empty()).template());
+        var name =
+            Optional.of(loads.templates().upload(streamOf(words), Optional.empty()).template());
         var index = new TemplateIndex(Template.of(text));
         return samples.stream().map(sample -> uploadCoded(sample, index, name)).toList();
       }

@@ -303,17 +303,17 @@ class LoadFaultsTest {
   void templateGoesFromNodeToNodeUntilAPurge() {
     Node feeder = cluster.nodes.getLast();
     TemplateReceipt receipt =
-        feeder.loads.uploadTemplate(new ByteArrayInputStream(new byte[800]), Optional.empty());
+        feeder.loads.templates().upload(new ByteArrayInputStream(new byte[800]), Optional.empty());
     String url = requireNonNull(cluster.catalog.state().nodes().get(feeder.name)).getHttpUrl();
 
-    assertEquals(receipt, coordinator.loads.copyTemplate(receipt, url, 0));
+    assertEquals(receipt, coordinator.loads.templates().copy(receipt, url, 0));
     cluster.load(COHORT.samples(0, 2));
     cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
     var _ = coordinator.loads.purge(false, 0, Optional.empty());
 
     var refusal =
         assertThrows(
-            SeqshardException.class, () -> coordinator.loads.copyTemplate(receipt, url, 0));
+            SeqshardException.class, () -> coordinator.loads.templates().copy(receipt, url, 0));
     assertEquals(ErrorCode.CONFLICT, refusal.code());
     var name = Optional.of(receipt.template());
     var loss =

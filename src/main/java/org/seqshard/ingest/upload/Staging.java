@@ -3,21 +3,15 @@ package org.seqshard.ingest.upload;
 import com.google.common.base.Ascii;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
-import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
-import org.seqshard.common.api.KeptTemplate;
-import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackReceipt;
 import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.regions.ContigLengths;
@@ -30,29 +24,20 @@ import org.seqshard.index.bins.GenomeStager;
 import org.seqshard.index.bins.Guide;
 import org.seqshard.index.delta.Template;
 import org.seqshard.index.regions.TrackStager;
-import org.seqshard.index.store.FileFormat;
-import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.ingest.export.StoredSample;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.transfer.Uploads;
-import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
-import org.seqshard.wire.FileRef;
-import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.Upload;
 
-/** Reads the files that clients send, a few at a time, and keeps them as uploads. */
-public final class Staging implements AutoCloseable {
-  /** Two on one core, so that a slow sender leaves it busy; at most as many as the heap holds. */
-  private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
-
-  private static final int MOST_WAITING = 32;
+/** Reads the genomes and tracks that clients send, and keeps them as uploads. */
+public final class Staging {
   private static final int LABEL_CHARS = 100;
 
   private final Catalog catalog;
@@ -61,12 +46,7 @@ public final class Staging implements AutoCloseable {
   private final SecondCopies seconds;
   private final Parts parts;
   private final Path scratch;
-  private final Workers workers = new Workers("upload", AT_ONCE);
-  private final Semaphore places = new Semaphore(AT_ONCE + MOST_WAITING);
-
-  private interface Work<T> {
-    T run(Workspace workspace) throws IOException;
-  }
+  private final UploadQueue queue;
 
   private record TrackFile(InputStream raw, String name, RegionOptions options) {}
 
@@ -79,91 +59,15 @@ public final class Staging implements AutoCloseable {
       Uploads uploads,
       SecondCopies seconds,
       Parts parts,
-      Path scratch) {
+      Path scratch,
+      UploadQueue queue) {
     this.catalog = catalog;
     this.guide = guide;
     this.uploads = uploads;
     this.seconds = seconds;
     this.parts = parts;
     this.scratch = scratch;
-  }
-
-  /** Takes the words of a {@link Template}, unless a purge has come since this one. */
-  public TemplateReceipt template(InputStream raw, Optional<Long> purged) {
-    long known = atMostLastPurge(purged.orElse(Long.MAX_VALUE));
-    Path folder = uploads.templates().folder();
-    return takeTemplate(
-        known,
-        Long.MAX_VALUE,
-        () -> admit(folder, workspace -> keepTemplate(raw, workspace, known)).getName());
-  }
-
-  /**
-   * Gets a template from the node with this URL, which spares its sender's link.
-   *
-   * @param beside with more other templates in use than this, the node refuses with OVERLOADED
-   */
-  public TemplateReceipt template(TemplateReceipt earlier, String url, long beside) {
-    String holder =
-        catalog.current().nodes().values().stream()
-            .filter(node -> node.getHttpUrl().equals(url))
-            .map(NodeRecord::getName)
-            .findAny()
-            .orElseThrow(
-                () ->
-                    new SeqshardException(ErrorCode.BAD_INPUT, "No node has the URL " + url + "."));
-    return takeTemplate(
-        earlier.purged(),
-        beside - uploads.templates().inUseBesides(earlier.template()),
-        () -> {
-          seconds.pullTemplate(
-              List.of(holder), earlier.template(), atMostLastPurge(earlier.purged()));
-          return earlier.template();
-        });
-  }
-
-  /** A client that named a later one would have its template outlive purges. */
-  private long atMostLastPurge(long purged) {
-    return Math.min(purged, catalog.current().head().getPurgedVersion());
-  }
-
-  private TemplateReceipt takeTemplate(long purged, long room, Supplier<String> transfer) {
-    requireNoPurgeSince(purged);
-    String name = seconds.whileTemplateArrives(room, transfer);
-    uploads.templates().discardBefore(catalog.current().head().getPurgedVersion());
-    requireNoPurgeSince(purged);
-    return new TemplateReceipt(name, purged);
-  }
-
-  private FileRef keepTemplate(InputStream raw, Workspace workspace, long purged)
-      throws IOException {
-    try (FileOutput out = workspace.store().create(FileKind.TEMPLATE)) {
-      byte[] buffer = new byte[1 << 16];
-      for (int read; (read = raw.read(buffer)) >= 0; ) {
-        out.write(MemorySegment.ofArray(buffer).asSlice(0, read));
-      }
-      FileRef file = out.finish();
-      uploads.templates().add(file, workspace, purged);
-      return file;
-    }
-  }
-
-  public List<KeptTemplate> keptTemplates() {
-    return uploads.templates().lasting(catalog.current().head().getPurgedVersion());
-  }
-
-  /** Up to so many bytes of a template's words. */
-  public byte[] templatePiece(String name, long from, int bytes) {
-    StoredFile file = uploads.templates().open(name);
-    long start = Math.min(from, file.size());
-    return file.read(start, Math.min(bytes, file.size() - start)).toArray(FileFormat.BYTE);
-  }
-
-  private void requireNoPurgeSince(long purged) {
-    if (catalog.current().head().getPurgedVersion() > purged) {
-      throw new SeqshardException(
-          ErrorCode.CONFLICT, "A purge has come since this template was made. Make a new one.");
-    }
+    this.queue = queue;
   }
 
   /**
@@ -181,7 +85,7 @@ public final class Staging implements AutoCloseable {
     int radius = catalog.current().settings().getBinRadius();
     long purged = template.map(uploads.templates()::purgedBefore).orElse(0L);
     Optional<StoredFile> words = template.map(uploads.templates()::open);
-    return admit(
+    return queue.admit(
         scratch,
         workspace -> {
           Template text = words.map(file -> Template.of(file.readAll())).orElse(Template.NONE);
@@ -224,7 +128,7 @@ public final class Staging implements AutoCloseable {
   public TrackReceipt track(
       InputStream raw, String fileName, RegionOptions options, TrackTarget target) {
     var file = new TrackFile(raw, fileName, options);
-    return admit(
+    return queue.admit(
         scratch,
         workspace ->
             switch (target) {
@@ -293,33 +197,5 @@ public final class Staging implements AutoCloseable {
     } catch (SeqshardException e) {
       throw NodeCalls.culprit(e).isPresent() ? Receipts.lost(List.of(genome)) : e;
     }
-  }
-
-  private <T> T admit(Path folder, Work<T> work) {
-    if (!places.tryAcquire()) {
-      throw new SeqshardException(
-          ErrorCode.OVERLOADED, "This node is busy with other uploads. Try again, or try another.");
-    }
-    try {
-      return workers.run(() -> inWorkspace(folder, work));
-    } finally {
-      places.release();
-    }
-  }
-
-  private <T> T inWorkspace(Path folder, Work<T> work) throws IOException {
-    var workspace = Workspace.within(folder);
-    try {
-      return work.run(workspace);
-    } catch (IOException | RuntimeException | Error e) {
-      workspace.close();
-      throw e;
-    }
-  }
-
-  @Override
-  public void close() {
-    workers.close();
-    seconds.close();
   }
 }

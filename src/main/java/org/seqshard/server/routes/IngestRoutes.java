@@ -57,22 +57,24 @@ public record IngestRoutes(Loads loads) {
         new TemplateReceipt(
             exchange.required("template"), exchange.number("purged", 0, Long.MAX_VALUE).orElse(0L));
     long beside = exchange.number("beside", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-    exchange.sendJson(loads.copyTemplate(earlier, exchange.required("from"), beside));
+    exchange.sendJson(loads.templates().copy(earlier, exchange.required("from"), beside));
   }
 
   private void listTemplates(Exchange exchange) throws IOException {
-    exchange.sendJson(loads.keptTemplates());
+    exchange.sendJson(loads.templates().kept());
   }
 
   private void templatePiece(Exchange exchange) throws IOException {
     byte[] piece =
-        loads.templatePiece(
-            exchange.required("template"),
-            exchange.number("from", 0, Long.MAX_VALUE).orElse(0L),
-            exchange
-                .number("bytes", 0, LARGEST_PIECE_BYTES)
-                .map(Long::intValue)
-                .orElse(LARGEST_PIECE_BYTES));
+        loads
+            .templates()
+            .piece(
+                exchange.required("template"),
+                exchange.number("from", 0, Long.MAX_VALUE).orElse(0L),
+                exchange
+                    .number("bytes", 0, LARGEST_PIECE_BYTES)
+                    .map(Long::intValue)
+                    .orElse(LARGEST_PIECE_BYTES));
     exchange.send(
         "application/octet-stream",
         out -> {
@@ -86,7 +88,7 @@ public record IngestRoutes(Loads loads) {
 
   private void uploadTemplate(Exchange exchange) throws IOException {
     exchange.sendJson(
-        loads.uploadTemplate(upload(exchange), exchange.number("purged", 0, Long.MAX_VALUE)));
+        loads.templates().upload(upload(exchange), exchange.number("purged", 0, Long.MAX_VALUE)));
   }
 
   private void uploadTrack(Exchange exchange) throws IOException {
