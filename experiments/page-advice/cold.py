@@ -25,6 +25,9 @@ for mapping in open(process + "/maps"):
         start, end = (int(at, 16) for at in mapping.split()[0].split("-"))
         stretch = (ctypes.c_ulong * 2)(start, end - start)
         ctypes.CDLL(None).syscall(PROCESS_MADVISE, os.pidfd_open(pid), stretch, 1, MADV_PAGEOUT, 0)
+for path in glob.glob(folder + "/node-0/files/*"):
+    with open(path) as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def of_threads(name, count):
