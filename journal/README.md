@@ -15,7 +15,8 @@ One entry for each design decision: the problem, the options tried and their num
 | [edits](edits.md) | storing and counting variants where they lie, and whether substitutions get suffix entries |
 | [suffix-entries-and-seeds](suffix-entries-and-seeds.md) | entries, seeds and the stride |
 | [sections](sections.md) | filtering before candidates travel: arrays for tracks, and repeats found in their bins |
-| [page-advice](page-advice.md) | `MADV_RANDOM` with files larger than memory |
+| [page-advice](page-advice.md) | `MADV_RANDOM` with files larger than memory, and keeping the busiest in it |
+| [small-cohorts](small-cohorts.md) | when to turn deep, short motifs, and what else the new index had made slower |
 | [motif-batches](motif-batches.md) | batches of motifs, and checks in the seek |
 | [marks](marks.md) | region tests without positions |
 | [exact-marks](exact-marks.md) | tracks that differ in every sample |

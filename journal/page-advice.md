@@ -17,8 +17,41 @@ Queries map files with `MADV_RANDOM`, because a fault otherwise reads up to 8 MB
 
 An ideal cache would have about 10 faults. Dropping the advice everywhere is a hundred times worse than keeping it. The first row had not settled, so it may overstate the gain.
 
-## The choice
+## The first choice
 
-A narrow track's sections, up to 1.5 GB, are read without advice once a range has had 500 look-ups with no idle minute between them. Before that, reading the whole range would cost more than its faults, and a track that is seldom asked for must not push others out. Everything else keeps the advice.
+A narrow track's sections, up to 1.5 GB, were read without advice once a range had had 500 look-ups with no idle minute between them. Before that, reading the whole range would cost more than its faults, and a track that is seldom asked for must not push others out. Everything else keeps the advice.
 
 The repeated reads gained too little to put a second path into every reader. The rule was not measured on a running cluster that is short of memory.
+
+## Keeping files warm
+
+At 3 Gb a seek's first touch of its buckets was a quarter of all CPU. We counted what one random 24-mer with 2 mismatches reads, on a sixteenth of a random array of each size, scaled up:
+
+| section at full size | million entries | lines | pages | ranges | µs if cached, on a crowded machine |
+| --- | --- | --- | --- | --- | --- |
+| genes, `plain` | 600 | 4,000 | 996 | 15 | 320 to 410 |
+| genes, `variant` | 200 | 712 | 252 | 8 | 100 to 170 |
+| promoters, `plain` | 32 | 578 | 247 | 2 | 60 to 135 |
+
+So the seek is cheap, and its faults are not. The first choice had assumed that a busy gateway keeps the promoters' pages in use. But 1,000 censuses a second over 400 gateways touch a page of sieves every 100 s, and a page of pointers every few hours. Loads push those out, and each then comes back with 8 MB around it. The machines' kernel also dropped any page that had lain unused for a minute.
+
+| option | verdict |
+| --- | --- |
+| the bucket table in the sieves' pages | a third fewer pages, but the table is small, and its pages are the ones that stay cached anyway |
+| seeds priced by their pages | at most a third fewer, by estimate; not built |
+| fewer ranges asked | the seeds' prefixes are unrelated, so only placement can do that |
+| **a thread that loads and touches what queries read** | chosen |
+
+Every query now reads with the advice. Shards count about how many pages they read of each file, and `WarmFiles` keeps those with the most reads for their size, within 85% of the node's cache. A run of suffixes counts as two parts, since two fifths of it take nearly all the reads. The thread loads 120 kB at a time, through the mapping without advice, and does so again every 12 s. Larger steps would read ahead, and a thread that waits for a page holds up the collector.
+
+`experiments/page-advice/cold.py` drops a running node's files from the cache, and asks at a low rate. With 1,000 genomes of 20 Mb, for each 5 s:
+
+| | major faults a census | median wait, ms |
+| --- | --- | --- |
+| without, at 5 a second | 168, 107, 88, 74, 54, 50 | 24, 16, 15, 18, 12, 11 |
+| rounds of 10 s, at 5 a second | 132, 4.8, 4.0, 0, 0, 0 | 22, 7.0, 6.4, 6.1, 5.4, 4.6 |
+| **rounds of 2 s, at 2 a second** | 80, 0, 0, 0 | 6.9, 5.2, 4.4, 4.2 |
+
+Touching took 8 to 12 ms for each 200 MB, so 2 GB cost under 1% of a core.
+
+The first rule kept a file only where its faults would have cost more CPU than loading it. By arithmetic that left out the promoters' pointers at full size, of which a repeat reads some hundreds of pages, and repeats set the p99. The rule is now eight times as generous. Nodes on loopback declare no cache, and keep nothing warm. The gain on a node that is short of memory was not measured by itself.

@@ -60,4 +60,6 @@ for _ in range(8):
         time.sleep(max(0, 1 / rate - waits[-1]))
     faulted, warming = (now - then for now, then in zip(counters(), before))
     median = 1e3 * sorted(waits)[len(waits) // 2]
-    print(f"{faulted / len(waits):.1f} faults, median {median:.1f} ms; warming {warming:.0f} CPU ms")
+    print(
+        f"{faulted / len(waits):.1f} faults, median {median:.1f} ms; warming {warming:.0f} CPU ms"
+    )

@@ -50,7 +50,9 @@ def batch(number):
 
 
 def regions(track, test):
-    return f"SELECT sample, count(*) FROM regions WHERE track = '{track}' AND {test} GROUP BY sample"
+    return (
+        f"SELECT sample, count(*) FROM regions WHERE track = '{track}' AND {test} GROUP BY sample"
+    )
 
 
 PAIRS = (
