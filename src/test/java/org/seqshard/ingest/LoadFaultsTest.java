@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -37,10 +38,12 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
+import org.seqshard.common.api.TrackTarget;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.transfer.Stalls;
+import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.wire.IngestGrpc;
@@ -265,6 +268,30 @@ class LoadFaultsTest {
     cluster.beforeCall = _ -> {};
     cluster.assertTwoLiveCopies();
     cluster.assertHoldsExactly(COHORT.samples(0, 2));
+  }
+
+  @Test
+  void pullOutlastsOneFailureOfEachHolder() {
+    Node holder = cluster.nodes.getLast();
+    Set<String> failed = ConcurrentHashMap.newKeySet();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("CopyUploads")
+              || (call.method().equals("ReadParts") && failed.add(call.node()))) {
+            throw Status.UNAVAILABLE.asRuntimeException();
+          }
+        };
+    SampleInput sample = COHORT.sample(0);
+    String genome = requireNonNull(holder.upload(sample).genome());
+    Set<String> holders = Set.copyOf(Uploads.holders(Receipts.parse(genome)));
+    Node other =
+        cluster.nodes.stream().filter(n -> !holders.contains(n.name)).findAny().orElseThrow();
+
+    String track =
+        other.upload(sample.tracks().get(Cohort.GENE), new TrackTarget.OfUpload(genome, null));
+
+    assertEquals(holders, failed);
+    assertEquals(other.name, Receipts.parse(track).getNode());
   }
 
   @Test

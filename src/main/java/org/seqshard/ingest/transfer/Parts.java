@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,10 +15,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.InParallel;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.wire.PartsChunk;
@@ -27,6 +31,8 @@ import org.seqshard.wire.PartsRequest;
 public final class Parts {
   /** Enough to hide round trips, and a few busy nodes, when many have little to give. */
   private static final int LANES = 12;
+
+  private static final Duration SILENCE_AWAITED_FOR = Duration.ofSeconds(3);
 
   private final String self;
   private final NodeCalls calls;
@@ -81,7 +87,7 @@ public final class Parts {
             .toList());
   }
 
-  /** If none of a want's nodes answers, throws the last one's failure. */
+  /** If none of a want's nodes answers, and none is soon back, throws the last failure. */
   public Pulled pull(List<Want> wants) {
     // In a random order, or every builder would start with the same node.
     List<Integer> order = new ArrayList<>(IntStream.range(0, wants.size()).boxed().toList());
@@ -118,31 +124,56 @@ public final class Parts {
 
   /** Empty if this node had the parts itself. */
   private Optional<Received> fetch(int want, Spill lane, Pulled pulled) {
-    PartsRequest request = pulled.wants.get(want).request();
-    Iterator<String> nodes =
+    List<String> nodes =
         pulled.wants.get(want).nodes().stream()
             .sorted(
                 Comparator.comparingInt(
                     node -> node.equals(self) ? 0 : calls.outOfReachFor(node).isZero() ? 1 : 2))
-            .iterator();
-    while (true) {
-      String node = nodes.next();
+            .toList();
+    List<String> silent = new ArrayList<>();
+    SeqshardException last = null;
+    for (String node : nodes) {
       try {
-        if (node.equals(self)) {
-          var sealed = SealedParts.of(local.read(request));
-          pulled.own.add(sealed);
-          pulled.byWant.put(want, sealed.parts());
-          return Optional.empty();
-        }
-        long offset = lane.size();
-        List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
-        return Optional.of(new Received(want, offset, lengths));
+        return fetch(node, want, lane, pulled);
       } catch (SeqshardException e) {
-        if (!nodes.hasNext()) {
-          throw e;
+        last = e;
+        if (e.code() == ErrorCode.UNAVAILABLE && !node.equals(self)) {
+          silent.add(node);
         }
       }
     }
+    String back = awaitAny(silent).orElse(null);
+    if (back == null) {
+      throw requireNonNull(last);
+    }
+    return fetch(back, want, lane, pulled);
+  }
+
+  /** A holder may only have been too busy to answer pings, and all other wants would be lost. */
+  private Optional<String> awaitAny(List<String> silent) {
+    Supplier<Optional<String>> inReach =
+        () -> silent.stream().filter(node -> calls.outOfReachFor(node).isZero()).findFirst();
+    var _ =
+        Patience.await(
+            SILENCE_AWAITED_FOR,
+            () ->
+                Thread.currentThread().isInterrupted()
+                    || silent.stream().allMatch(calls::isGone)
+                    || inReach.get().isPresent());
+    return Thread.currentThread().isInterrupted() ? Optional.empty() : inReach.get();
+  }
+
+  private Optional<Received> fetch(String node, int want, Spill lane, Pulled pulled) {
+    PartsRequest request = pulled.wants.get(want).request();
+    if (node.equals(self)) {
+      var sealed = SealedParts.of(local.read(request));
+      pulled.own.add(sealed);
+      pulled.byWant.put(want, sealed.parts());
+      return Optional.empty();
+    }
+    long offset = lane.size();
+    List<Long> lengths = calls.call(node, stub -> receive(stub.readParts(request), lane));
+    return Optional.of(new Received(want, offset, lengths));
   }
 
   private static List<Long> receive(Iterator<PartsChunk> chunks, Spill lane) {
