@@ -1,12 +1,11 @@
 package org.seqshard.upkeep;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Foreground;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileRef;
@@ -19,41 +18,39 @@ final class Arrivals {
   /** Of the files that one batch adds to a node, the smallest first. */
   private static final long MOST_BYTES = 128 << 20;
 
+  private final String self;
   private final FileStore store;
-  private @Nullable Survey last;
+  private @Nullable CatalogState last;
 
-  Arrivals(FileStore store) {
+  Arrivals(String self, FileStore store) {
+    this.self = self;
     this.store = store;
   }
 
-  void step(Survey survey) {
-    Survey before = last;
-    last = survey;
-    if (before != null
-        && before.state().version() != survey.state().version()
-        && Foreground.isBusy()) {
+  void step(CatalogState state) {
+    CatalogState before = last;
+    last = state;
+    if (before != null && before.version() != state.version() && Foreground.isBusy()) {
       // Or the first query of the version would list its samples, and others wait for that.
-      var _ = survey.state().dataset();
-      gained(before, survey).forEach(file -> store.openScattered(file).loadAll());
+      var _ = state.dataset();
+      gained(before, state).forEach(file -> store.openScattered(file).loadAll());
     }
   }
 
-  static List<FileRef> gained(Survey before, Survey after) {
-    Set<FileRef> old =
-        before.state().ranges().stream().flatMap(r -> r.getFilesList().stream()).collect(toSet());
-    List<FileRef> gained = new ArrayList<>();
-    long bytes = 0;
-    for (FileRef file :
-        after.held().stream()
-            .flatMap(range -> range.getFilesList().stream())
-            .filter(file -> !old.contains(file))
-            .sorted(Comparator.comparingLong(FileRef::getBytes))
-            .toList()) {
-      bytes += file.getBytes();
-      if (bytes <= MOST_BYTES) {
-        gained.add(file);
-      }
+  List<FileRef> gained(CatalogState before, CatalogState after) {
+    List<FileRef> files = new ArrayList<>(ownFiles(after));
+    files.removeAll(Set.copyOf(ownFiles(before)));
+    files.sort(Comparator.comparingLong(FileRef::getBytes));
+    for (long bytes = files.stream().mapToLong(FileRef::getBytes).sum(); bytes > MOST_BYTES; ) {
+      bytes -= files.removeLast().getBytes();
     }
-    return gained;
+    return files;
+  }
+
+  private List<FileRef> ownFiles(CatalogState state) {
+    return state.ranges().stream()
+        .filter(range -> range.getReplicasList().contains(self))
+        .flatMap(range -> range.getFilesList().stream())
+        .toList();
   }
 }

@@ -23,7 +23,7 @@ record CatchUp(Catalog catalog, FileStore store, Holders holders, Tasks tasks) {
   /** Returns false if nothing is due. */
   boolean step(Survey survey) {
     List<Range> due =
-        survey.state().ranges().stream()
+        survey.concerns().stream()
             .filter(r -> survey.placement().isWanted(r, survey.self()) && !survey.holds(r))
             .filter(range -> !tasks.isResting(range))
             .filter(range -> turn(survey, range) < TAKERS_A_REPLICA * survey.live(range).size())

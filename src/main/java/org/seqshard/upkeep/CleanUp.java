@@ -1,10 +1,11 @@
 package org.seqshard.upkeep;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.seqshard.cluster.catalog.Catalog;
@@ -15,7 +16,7 @@ import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.BuildRecord;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.EndBuild;
-import org.seqshard.wire.Range;
+import org.seqshard.wire.FileRef;
 
 /**
  * Deletes the files that this node no longer needs. A file goes through three stages:
@@ -79,15 +80,10 @@ final class CleanUp {
   }
 
   private static Set<String> needed(Survey survey) {
-    Set<String> needed = new HashSet<>();
-    for (Range range : survey.state().ranges()) {
-      if (survey.holds(range)
-          || survey.isThin(range)
-          || survey.placement().isWanted(range, survey.self())) {
-        range.getFilesList().forEach(file -> needed.add(file.getName()));
-      }
-    }
-    return needed;
+    return survey.concerns().stream()
+        .flatMap(range -> range.getFilesList().stream())
+        .map(FileRef::getName)
+        .collect(toSet());
   }
 
   private void sweep(CatalogState state, Map<String, Long> written) {

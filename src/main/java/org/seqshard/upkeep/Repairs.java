@@ -17,7 +17,7 @@ record Repairs(Holders holders, Tasks tasks) {
   /** Takes one step for the range with the fewest copies. Returns false if none is due. */
   boolean step(Survey survey) {
     Optional<Range> due =
-        survey.state().ranges().stream()
+        survey.concerns().stream()
             .filter(range -> survey.isThin(range) && survey.actsFor(range))
             .filter(range -> !tasks.isResting(range) && !survey.behind(range).isEmpty())
             .min(Comparator.comparingInt(range -> survey.live(range).size()));

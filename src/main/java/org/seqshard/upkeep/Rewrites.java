@@ -134,16 +134,16 @@ final class Rewrites {
         && Collections.min(live, survey.placement().asMergers(range)).equals(survey.self());
   }
 
-  /** The ranges over the limit, and the largest others while the nodes have too few to share. */
+  /** Its ranges over the limit, and the largest others while the nodes have too few to share. */
   private static Set<Integer> tooLarge(Survey survey, MergePolicy policy) {
     CatalogState state = survey.state();
     long limit = state.settings().getRangeBytes();
     // A split holds up the next build, and unmerged files overstate a range's size.
     long most = policy == MergePolicy.LOADING ? 2 * limit : limit;
     Set<Integer> ids = new HashSet<>();
+    survey.held().stream().filter(r -> Ranges.bytes(r) > most).forEach(r -> ids.add(r.getId()));
     for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
       List<Range> ranges = state.ranges(kind);
-      ranges.stream().filter(r -> Ranges.bytes(r) > most).forEach(range -> ids.add(range.getId()));
       int lacking = least(kind, survey) - ranges.size();
       if (lacking > 0) {
         ranges.stream()

@@ -15,7 +15,7 @@ import org.seqshard.wire.Range;
 record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
   /** Returns false if nothing is due. */
   boolean step(Survey survey) {
-    return survey.state().ranges().stream()
+    return survey.concerns().stream()
         .filter(range -> survey.actsFor(range) && !tasks.isResting(range))
         .anyMatch(range -> step(survey, range));
   }

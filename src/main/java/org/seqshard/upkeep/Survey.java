@@ -7,8 +7,21 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.replica.Placement;
 import org.seqshard.wire.Range;
 
-/** The cluster as this node sees it at one moment. */
-record Survey(String self, CatalogState state, Placement placement) {
+/**
+ * The cluster as this node sees it at one moment.
+ *
+ * @param concerns the few ranges that it holds or should hold, or that lack copies
+ */
+record Survey(String self, CatalogState state, Placement placement, List<Range> concerns) {
+  static Survey of(String self, CatalogState state, Placement placement) {
+    var all = new Survey(self, state, placement, state.ranges());
+    List<Range> concerns =
+        state.ranges().stream()
+            .filter(r -> all.holds(r) || placement.isWanted(r, self) || all.isThin(r))
+            .toList();
+    return new Survey(self, state, placement, concerns);
+  }
+
   /** The replicas that are up, oldest first. */
   List<String> live(Range range) {
     return liveReplicas(range).toList();
@@ -27,7 +40,7 @@ record Survey(String self, CatalogState state, Placement placement) {
   }
 
   List<Range> held() {
-    return state.ranges().stream().filter(this::holds).toList();
+    return concerns.stream().filter(this::holds).toList();
   }
 
   /** The oldest live replica acts. With none, a node that should be one looks for the files. */
@@ -41,7 +54,11 @@ record Survey(String self, CatalogState state, Placement placement) {
 
   /** Whether the range has fewer live copies than it needs. */
   boolean isThin(Range range) {
-    return liveReplicas(range).limit(copies()).count() < copies();
+    int lacking = copies();
+    for (int i = 0; i < range.getReplicasCount() && lacking > 0; i++) {
+      lacking -= placement.isUp(range.getReplicas(i)) ? 1 : 0;
+    }
+    return lacking > 0;
   }
 
   int copies() {

@@ -40,7 +40,7 @@ final class Surveyor {
     }
     if (last == null || last.state().index() != state.index() || !absent.equals(lastAbsent)) {
       var placement = Placement.of(state, node -> absent.getOrDefault(node, Duration.ZERO));
-      last = new Survey(self.getNode(), state, placement);
+      last = Survey.of(self.getNode(), state, placement);
       lastAbsent = absent;
     }
     return Optional.of(last);

@@ -1,6 +1,8 @@
 package org.seqshard.upkeep;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -28,6 +30,9 @@ public final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final Duration TIDY_EVERY = Duration.ofSeconds(2);
+  private static final int REST_TO_WORK = 200;
+  private static final Duration LONGEST_REST = Duration.ofSeconds(4);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
 
   /** One more than the cores that merges may use, since each also waits for its copies. */
@@ -78,7 +83,7 @@ public final class Upkeep implements AutoCloseable {
             rewriting,
             copying::isRunning,
             clock);
-    this.arrivals = new Arrivals(store);
+    this.arrivals = new Arrivals(catalog.self().getNode(), store);
     this.scrub = new Scrub(catalog, store, holders, replacing, clock);
     this.cleanUp = new CleanUp(catalog, store, copy.claims(), surveyor, clock);
   }
@@ -138,7 +143,7 @@ public final class Upkeep implements AutoCloseable {
   }
 
   private boolean readArrivals() {
-    surveyor.survey().ifPresent(arrivals::step);
+    arrivals.step(catalog.current());
     return false;
   }
 
@@ -154,8 +159,9 @@ public final class Upkeep implements AutoCloseable {
         () -> {
           try {
             while (!closed) {
+              long before = THREADS.getCurrentThreadCpuTime();
               if (!survive(step)) {
-                Thread.sleep(pause);
+                Thread.sleep(pause.plus(rest(THREADS.getCurrentThreadCpuTime() - before)));
               }
             }
           } catch (InterruptedException _) {
@@ -163,6 +169,13 @@ public final class Upkeep implements AutoCloseable {
           }
         };
     threads.add(Thread.ofPlatform().daemon().priority(priority).name("upkeep-" + name).start(loop));
+  }
+
+  /** With hundreds of nodes, finding that nothing is due would take a share of the core. */
+  private static Duration rest(long cpuNanos) {
+    return Foreground.isBusy()
+        ? Duration.ofNanos(Math.min(REST_TO_WORK * cpuNanos, LONGEST_REST.toNanos()))
+        : Duration.ZERO;
   }
 
   private static boolean survive(BooleanSupplier step) {

@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog;
 
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.seqshard.cluster.catalog.CatalogState.Layout;
@@ -82,9 +83,13 @@ final class Draft {
   }
 
   Range range(int id) {
-    for (Range range : layout.all()) {
-      if (range.getId() == id) {
-        return range;
+    return layout.all().get(placeOf(id));
+  }
+
+  private int placeOf(int id) {
+    for (int place = 0; place < layout.all().size(); place++) {
+      if (layout.all().get(place).getId() == id) {
+        return place;
       }
     }
     throw conflict("Range %d is gone.", id);
@@ -98,7 +103,12 @@ final class Draft {
   }
 
   void putRange(Range changed) {
-    changeRanges(range -> range.getId() == changed.getId() ? changed : range);
+    int place = placeOf(changed.getId());
+    if (!changed.equals(layout.all().get(place))) {
+      List<Range> ranges = new ArrayList<>(layout.all());
+      ranges.set(place, changed);
+      layout = Layout.of(ranges);
+    }
   }
 
   @FormatMethod

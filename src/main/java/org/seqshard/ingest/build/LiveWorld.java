@@ -34,7 +34,7 @@ final class LiveWorld implements World, AutoCloseable {
   /** A smaller stage is not worth a call of its own. */
   private static final int LARGE_STAGE_BYTES = 16 << 10;
 
-  /** A pass over thousands of rows for every answer would take the core from queries. */
+  /** A pass over thousands of rows for every answer would leave little for queries and pings. */
   private static final int REST_TO_WORK = 9;
 
   private final Stopwatch working = Stopwatch.createUnstarted();
@@ -120,7 +120,7 @@ final class LiveWorld implements World, AutoCloseable {
       throw BuildSpaces.ended();
     }
     try {
-      if (Foreground.isBusy()) {
+      if (Foreground.isBusy() || catalog.current().head().getLarge()) {
         NANOSECONDS.sleep(Math.min(most.toNanos(), REST_TO_WORK * working.elapsed(NANOSECONDS)));
       }
       for (Runnable answer = answers.poll(most.toNanos(), NANOSECONDS);
