@@ -27,13 +27,12 @@ import org.seqshard.wire.TaskResult;
 /** This node's tasks in the distributed sort of a build's new suffixes. */
 public record SuffixBuilder(String self, FileStore store, Parts parts, Workers workers) {
 
-  /** Merges the range's share of the staged files into one run. */
+  /** Merges the range's share of its section's staged files into one run. */
   TaskResult run(List<Staged> staged, Range range, Site site, Cancellation stop) {
     var pulling = Stopwatch.createStarted();
     List<StoredFile> inputs = new ArrayList<>();
     List<Parts.Want> wants = new ArrayList<>();
     staged.stream()
-        .filter(one -> one.getSection().equals(range.getSection()))
         .collect(
             groupingBy(
                 Staged::getNodesList, Collectors.mapping(Staged::getFile, Collectors.toList())))

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -22,6 +23,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.Section;
 import org.seqshard.wire.Stage;
 import org.seqshard.wire.Staged;
 import org.seqshard.wire.TaskResult;
@@ -42,19 +44,21 @@ final class Making {
   private final World world;
   private final OpenOrders orders;
   private final Copying copying;
-  private final ByteString stage;
+  private final Stage stage;
   private final boolean shuffles;
-  private final long stageKey;
   private final Map<Long, Set<String>> recalled;
   private final Map<Row, Task> tasks = new LinkedHashMap<>();
 
-  /** These have the stage, which can be hundreds of kilobytes, so their orders only name it. */
-  private final Set<Holder> told = new HashSet<>();
+  /** Made when first needed. Suffix tasks hear only of their own section's staged files. */
+  private final Map<Section, Brief> briefs = new HashMap<>();
 
   /** These get no more tasks than their own ranges have. */
   private final Set<Holder> failedNodes = new HashSet<>();
 
   private final Pace pace = new Pace();
+
+  /** A stage can be hundreds of kilobytes, so the orders of nodes that were told only name it. */
+  private record Brief(ByteString packed, long key, Set<Holder> told) {}
 
   private static final class Task {
     final Row row;
@@ -93,9 +97,8 @@ final class Making {
     this.world = world;
     this.orders = orders;
     this.copying = copying;
-    this.stage = PackedStages.pack(stage);
+    this.stage = stage;
     this.shuffles = stage.getStagedCount() > 0;
-    this.stageKey = Hashing.farmHashFingerprint64().hashBytes(this.stage.toByteArray()).asLong();
     this.recalled = recalled;
     keys.forEach((row, key) -> tasks.put(row, new Task(row, key, crew)));
   }
@@ -233,6 +236,7 @@ final class Making {
 
   private void send(Task task, Holder node, Crew crew, boolean timed) {
     Range range = task.row.input(crew, task.before);
+    Brief brief = briefs.computeIfAbsent(range.getSection(), this::brief);
     var order = Order.newBuilder().setKey(task.key);
     order
         .getInputsBuilder()
@@ -241,9 +245,9 @@ final class Making {
         .addAllSources(Crew.names(crew.live(task.before.keepers)))
         .addAllSources(Crew.names(crew.replicas(range)));
     var make =
-        order.getMakeBuilder().setStageKey(stageKey).setRange(range.toBuilder().clearReplicas());
-    if (!told.contains(node)) {
-      make.setStage(stage);
+        order.getMakeBuilder().setStageKey(brief.key).setRange(range.toBuilder().clearReplicas());
+    if (!brief.told.contains(node)) {
+      make.setStage(brief.packed);
     }
     long started = world.nanos();
     task.startedNanos = started;
@@ -253,7 +257,7 @@ final class Making {
         order,
         0,
         result -> {
-          told.add(node);
+          brief.told.add(node);
           task.running.remove(node);
           if (task.result == null) {
             made(task, node, result);
@@ -272,6 +276,15 @@ final class Making {
             task.failure = failure;
           }
         });
+  }
+
+  private Brief brief(Section section) {
+    List<Staged> own =
+        stage.getStagedList().stream().filter(one -> one.getSection().equals(section)).toList();
+    ByteString packed =
+        PackedStages.pack(stage.toBuilder().clearStaged().addAllStaged(own).build());
+    long key = Hashing.farmHashFingerprint64().hashBytes(packed.toByteArray()).asLong();
+    return new Brief(packed, key, new HashSet<>());
   }
 
   /** Frees the node's thread. If the order is lost, the task only runs to its end. */
