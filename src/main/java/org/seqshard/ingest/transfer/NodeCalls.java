@@ -1,11 +1,14 @@
 package org.seqshard.ingest.transfer;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.seqshard.cluster.catalog.Catalog;
@@ -32,6 +35,10 @@ public final class NodeCalls {
   private final Catalog catalog;
   private final Peers peers;
   private final Stalls stalls;
+
+  /** Pinging each of 400 callees twice a second would take a good part of the coordinator. */
+  private final Rota pings = new Rota(1, 25);
+
   private final Map<Context.CancellableContext, Running> running = new ConcurrentHashMap<>();
 
   private record Running(String node, long sinceNanos) {}
@@ -77,10 +84,15 @@ public final class NodeCalls {
     Duration down = catalog.downFor(node);
     Peer peer = peers.health().of(node);
     // Asking sends pings, so only those that have failed are asked about.
-    return down.isZero()
-            && (stalls.has(node) || (peer.hasFailed() && peer.isSilent(clock().nanos())))
+    return down.isZero() && (stalls.has(node) || (peer.hasFailed() && isSilent(node)))
         ? Duration.ofNanos(Timing.SILENT)
         : down;
+  }
+
+  /** A node that is too busy to answer its own pings is still there. */
+  private boolean isSilent(String node) {
+    return peers.health().of(node).isSilent(clock().nanos())
+        && !node.equals(catalog.self().getNode());
   }
 
   public Clock clock() {
@@ -89,12 +101,18 @@ public final class NodeCalls {
 
   /** Also pings the nodes that were out of reach, so that a build knows them to be back. */
   public void cancelCallsToGoneNodes() {
-    long longAgo = clock().nanos() - Timing.SILENT;
+    long now = clock().nanos();
     stalls.askSome(
-        running.values().stream().filter(call -> call.sinceNanos - longAgo < 0).map(Running::node));
+        running.values().stream()
+            .filter(call -> now - call.sinceNanos > Timing.SILENT)
+            .map(Running::node)
+            .collect(toSet()));
+    Set<String> callees = running.values().stream().map(Running::node).collect(toSet());
+    Set<String> pinged = pings.next(callees);
     running.forEach(
         (context, call) -> {
-          if (isGone(call.node) || peers.health().of(call.node).isSilent(clock().nanos())) {
+          boolean asked = pinged.contains(call.node) || peers.health().of(call.node).isSuspect(now);
+          if (isGone(call.node) || (asked && isSilent(call.node))) {
             context.cancel(null);
           }
         });

@@ -1,6 +1,9 @@
 package org.seqshard.ingest.transfer;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,9 +29,6 @@ import org.seqshard.wire.IngestGrpc;
 public final class Stalls {
   public static final int AFTER_SECONDS = 4;
 
-  /** A node is asked in one of so many rounds, so that no round asks all. */
-  private static final int ROUNDS = 8;
-
   private static final Duration BELIEVED_FOR = Duration.ofSeconds(10);
 
   private final Catalog catalog;
@@ -36,7 +36,8 @@ public final class Stalls {
   private final Set<String> stalled =
       Collections.newSetFromMap(
           Caffeine.newBuilder().expireAfterWrite(BELIEVED_FOR).<String, Boolean>build().asMap());
-  private int round;
+  private final Rota waitedFor = new Rota(8, 10);
+  private final Rota pressing = new Rota(8, 10);
 
   Stalls(Catalog catalog, Peers peers) {
     this.catalog = catalog;
@@ -75,7 +76,7 @@ public final class Stalls {
   }
 
   /** Asks these nodes, those that have stalled, and a builder whose turn this node waits for. */
-  void askSome(Stream<String> awaited) {
+  void askSome(Set<String> awaited) {
     CatalogState state = catalog.current();
     List<String> queue = state.head().getBuildQueueList();
     Stream<String> ahead =
@@ -88,10 +89,9 @@ public final class Stalls {
                     .stream(),
                 queue.stream().limit(1))
             : Stream.empty();
-    round = (round + 1) % ROUNDS;
-    Stream.concat(Stream.concat(awaited, ahead), stalled.stream())
-        .filter(node -> Math.floorMod(node.hashCode(), ROUNDS) == round)
-        .distinct()
+    Sets.union(
+            waitedFor.next(awaited),
+            pressing.next(Stream.concat(ahead, stalled.stream()).collect(toSet())))
         .forEach(node -> Thread.startVirtualThread(() -> update(node)));
   }
 
