@@ -1,7 +1,9 @@
 package org.seqshard.index.marks;
 
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import com.google.protobuf.ByteString;
 import org.seqshard.index.sections.Section;
 import org.seqshard.wire.TrackChoice;
 
@@ -21,7 +23,9 @@ public final class Exceptions {
 
   private final Generations shown;
   private final long[] samples;
-  private final IdentityHashMap<Section, long[]> visible = new IdentityHashMap<>();
+
+  /** By a section's notes, which are the same in most ranges. */
+  private final Map<ByteString, long[]> visible = new HashMap<>();
 
   public Exceptions(TrackChoice choice, long[] samples) {
     this.shown = new Generations(choice);
@@ -68,7 +72,7 @@ public final class Exceptions {
 
   /** Also makes room for every sample of the section. */
   long[] visibleIn(Section section) {
-    return visible.computeIfAbsent(section, this::findVisible);
+    return visible.computeIfAbsent(section.notes(), _ -> findVisible(section));
   }
 
   private long[] findVisible(Section section) {

@@ -46,12 +46,16 @@ final class MarkBlock {
     this.section = section;
     this.firstSample = entry.firstSample();
     this.lastSample = entry.lastSample();
-    this.rowBytes = (section.number() == MarksWriter.USUAL ? 3 : 2) * Long.BYTES;
+    this.rowBytes = (isUsual() ? 3 : 2) * Long.BYTES;
     this.tiles = (entry.headBytes() - HEADER_BYTES) / rowBytes;
     this.bytes = entry.file().unchecked();
     this.headAt = entry.headAt();
     this.sampleBits = BitPacking.bitsFor(lastSample - firstSample);
     entry.file().check(headAt, entry.headBytes());
+  }
+
+  boolean isUsual() {
+    return section.number() == MarksWriter.USUAL;
   }
 
   int fixedEnd() {

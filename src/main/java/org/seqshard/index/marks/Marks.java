@@ -1,5 +1,8 @@
 package org.seqshard.index.marks;
 
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.filter.FitWindow;
 
@@ -24,36 +27,46 @@ public final class Marks {
   private static final int DEEP = 2;
   private static final int WORDS = 3;
 
-  static final Marks NONE = new Marks(new MarkBlock[0], 0);
-
-  /** Those of usual marks come first. */
-  private final MarkBlock[] blocks;
-
-  private final int usualBlocks;
+  static final Marks NONE = new Marks(new long[0], List::of);
 
   /** The words of each tile, from all blocks together. */
   private final long[] cells;
 
-  Marks(MarkBlock[] blocks, int usualBlocks) {
-    this.blocks = blocks;
-    this.usualBlocks = usualBlocks;
+  private final Supplier<List<MarkBlock>> opener;
+  private @Nullable List<MarkBlock> blocks;
+
+  /** The blocks are opened only if the cells leave a question open. */
+  Marks(long[] cells, Supplier<List<MarkBlock>> opener) {
+    this.cells = cells;
+    this.opener = opener;
+  }
+
+  static long[] cells(List<MarkBlock> blocks) {
     int tiles = 0;
     for (MarkBlock block : blocks) {
       tiles = Math.max(tiles, block.tiles == 0 ? 0 : block.tile(block.tiles - 1) + 1);
     }
-    this.cells = new long[WORDS * tiles];
-    for (int i = 0; i < blocks.length; i++) {
-      for (int index = 0; index < blocks[i].tiles; index++) {
-        int at = WORDS * blocks[i].tile(index);
-        long its = blocks[i].cells(index);
+    long[] cells = new long[WORDS * tiles];
+    for (MarkBlock block : blocks) {
+      for (int index = 0; index < block.tiles; index++) {
+        int at = WORDS * block.tile(index);
+        long its = block.cells(index);
         cells[at + TOUCHED] |= its;
-        if (i < usualBlocks) {
-          cells[at + DEEP] |= blocks[i].deepCells(index);
+        if (block.isUsual()) {
+          cells[at + DEEP] |= block.deepCells(index);
         } else {
           cells[at + WITH_EXCEPTIONS] |= its;
         }
       }
     }
+    return cells;
+  }
+
+  private List<MarkBlock> blocks() {
+    if (blocks == null) {
+      blocks = opener.get();
+    }
+    return blocks;
   }
 
   /** No offset from this one on is {@link #touched}. */
@@ -97,9 +110,8 @@ public final class Marks {
       return Answer.YES;
     }
     Answer answer = Answer.NO;
-    for (int i = 0; i < usualBlocks; i++) {
-      MarkBlock block = blocks[i];
-      if (!hasCell(block, offset)) {
+    for (MarkBlock block : blocks()) {
+      if (!block.isUsual() || !hasCell(block, offset)) {
         continue;
       }
       for (block.enter(offset / WORD_BASES); block.nextRun(); ) {
@@ -128,9 +140,8 @@ public final class Marks {
    */
   public void findExceptions(int offset, FitWindow match, boolean listsAll, Exceptions found) {
     found.clear();
-    for (int i = usualBlocks; i < blocks.length; i++) {
-      MarkBlock block = blocks[i];
-      if (!hasCell(block, offset)) {
+    for (MarkBlock block : blocks()) {
+      if (block.isUsual() || !hasCell(block, offset)) {
         continue;
       }
       long[] visible = found.visibleIn(block.section);
@@ -165,16 +176,18 @@ public final class Marks {
   /** The usual marks are fixed for the offsets below this. */
   int fixedEnd() {
     int end = 0;
-    for (int i = 0; i < usualBlocks; i++) {
-      end = Math.max(end, blocks[i].fixedEnd());
+    for (MarkBlock block : blocks()) {
+      end = Math.max(end, block.isUsual() ? block.fixedEnd() : 0);
     }
     return end;
   }
 
   MarkList usualMarks(int tile) {
     var marks = new MarkList();
-    for (int i = 0; i < usualBlocks; i++) {
-      blocks[i].forEach(tile, entry -> marks.join(MarksWriter.mark(entry)));
+    for (MarkBlock block : blocks()) {
+      if (block.isUsual()) {
+        block.forEach(tile, entry -> marks.join(MarksWriter.mark(entry)));
+      }
     }
     return marks;
   }

@@ -73,11 +73,7 @@ final class MarksMerge {
             .toList();
     int key = BlockCursor.nextFamily(cursors, lowKey);
     for (; key < highKey; key = BlockCursor.nextFamily(cursors, key + 1)) {
-      List<MarkBlock> blocks = new ArrayList<>();
-      for (BlockCursor cursor : cursors) {
-        MarksIndex.open(cursor, key, blocks);
-      }
-      writeBlock(section, lastSample, key, blocks);
+      writeBlock(section, lastSample, key, TrackMarks.open(cursors, key));
     }
   }
 

@@ -66,7 +66,7 @@ final class BinScanner {
         waiting.add(target);
       }
       if (!waiting.isEmpty() && (candidates.size() >= PASS_CANDIDATES || !rest.hasNext())) {
-        match(waiting, Found.distinct(candidates), sink);
+        match(waiting, merged(candidates), sink);
         waiting.clear();
         candidates.clear();
       }
@@ -83,7 +83,6 @@ final class BinScanner {
     return targets.stream().map(target -> target.range().bins(sweep)).toList();
   }
 
-  /** The ranges may come in any order, but a sort of a few ascending runs only merges them. */
   private static long[] candidates(List<Target> targets) {
     var candidates = new LongArrayList();
     for (Target target : targets) {
@@ -92,6 +91,11 @@ final class BinScanner {
       WorkMemory.take(3L * (candidates.size() - before) * Long.BYTES);
       target.range().noteCandidates(candidates.size() - before);
     }
+    return merged(candidates);
+  }
+
+  /** The ranges may come in any order, but a sort of a few ascending runs only merges them. */
+  private static long[] merged(LongArrayList candidates) {
     long[] sorted = candidates.toArray();
     Arrays.sort(sorted);
     return sorted;
