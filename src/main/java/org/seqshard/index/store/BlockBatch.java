@@ -12,6 +12,11 @@ import java.util.zip.CRC32C;
  * thread-safe.
  */
 public final class BlockBatch {
+  /** Their copies fit in the CPU's first cache. */
+  public static final int MOST_BLOCKS = 32;
+
+  private static final int FEWEST_BLOCKS = 3;
+  private static final ThreadLocal<BlockBatch> OF_THREAD = ThreadLocal.withInitial(BlockBatch::new);
   private static final int LINE_BYTES = 64;
   private static final int REVERSED_POLYNOMIAL = 0x82F6_3B78;
 
@@ -43,6 +48,28 @@ public final class BlockBatch {
         ^ ADVANCED[0x100 | (crc >>> 8 & 0xff)]
         ^ ADVANCED[0x200 | (crc >>> 16 & 0xff)]
         ^ ADVANCED[0x300 | crc >>> 24];
+  }
+
+  /**
+   * Checks a long stretch for as far as that can be done in batches, and they pass. Returns the
+   * offset from which on its blocks must still be checked one by one.
+   */
+  static long passedUpTo(StoredFile file, long from, long to) {
+    long at = from & -BLOCK_BYTES;
+    long end = Math.min(to + BLOCK_BYTES - 1, file.size()) & -BLOCK_BYTES;
+    while (end - at >= FEWEST_BLOCKS * BLOCK_BYTES) {
+      int blocks = (int) Math.min(MOST_BLOCKS, (end - at) / BLOCK_BYTES);
+      BlockBatch batch = OF_THREAD.get();
+      batch.start(blocks);
+      for (int block = 0; block < blocks; block++) {
+        batch.add(file, at + (long) block * BLOCK_BYTES);
+      }
+      if (!batch.passes()) {
+        break;
+      }
+      at += (long) blocks * BLOCK_BYTES;
+    }
+    return at;
   }
 
   /** Loads all that checking a block will read. The result means nothing, but must be used. */

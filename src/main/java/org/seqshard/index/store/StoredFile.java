@@ -128,10 +128,11 @@ public final class StoredFile {
     return body.get(LONG, offset);
   }
 
-  /** Checks the blocks that a stretch touches, at 25 to 50 ns each, and allocates nothing. */
+  /** Checks the blocks that a stretch touches, at 25 to 50 ns each. */
   public void check(long offset, long bytes) {
     Objects.checkFromIndexSize(offset, bytes, body.byteSize());
-    for (long block = offset / BLOCK_BYTES; block * BLOCK_BYTES < offset + bytes; block++) {
+    long passed = BlockBatch.passedUpTo(this, offset, offset + bytes);
+    for (long block = passed / BLOCK_BYTES; block * BLOCK_BYTES < offset + bytes; block++) {
       int expected = checksums.get(INT, block * Integer.BYTES);
       int actual = BlockChecksums.of(body, block);
       if (expected != actual) {

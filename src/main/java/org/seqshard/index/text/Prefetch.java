@@ -8,7 +8,7 @@ import org.seqshard.index.store.BlockBatch;
  * against 270 for one that the next read depends on. Not thread-safe.
  */
 public final class Prefetch {
-  private static final int CAPACITY = 32;
+  private static final int CAPACITY = BlockBatch.MOST_BLOCKS;
 
   private final Part[] parts = new Part[CAPACITY];
   private final int[] pages = new int[CAPACITY];
