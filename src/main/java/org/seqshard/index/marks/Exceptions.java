@@ -20,6 +20,7 @@ public final class Exceptions {
   private final long[] listed;
   private final long[] fitting;
   private final long[] unsure;
+  private boolean hasUnsure;
 
   private final Generations shown;
   private final long[] samples;
@@ -50,24 +51,36 @@ public final class Exceptions {
     return unsure;
   }
 
+  public boolean areAllSure() {
+    return !hasUnsure;
+  }
+
   void clear() {
     Arrays.fill(listed, 0);
     Arrays.fill(fitting, 0);
     Arrays.fill(unsure, 0);
+    hasUnsure = false;
   }
 
   /** Takes over what a block says of its visible samples. */
-  void keep(long[] shownIds, int firstSample, int lastSample) {
+  void keep(long[] shownIds, int firstSample, int lastSample, boolean listsAll, boolean mayBeUnsure) {
     int from = firstSample / Long.SIZE;
     int to = lastSample / Long.SIZE + 1;
-    for (int word = from; word < Math.min(to, samples.length); word++) {
-      listed[word] |= anyListed[word] & shownIds[word];
-      fitting[word] |= anyFitting[word] & shownIds[word];
-      unsure[word] |= anyUnsure[word] & shownIds[word];
+    move(anyFitting, shownIds, from, to, fitting);
+    if (listsAll) {
+      move(anyListed, shownIds, from, to, listed);
     }
-    Arrays.fill(anyListed, from, to, 0);
-    Arrays.fill(anyFitting, from, to, 0);
-    Arrays.fill(anyUnsure, from, to, 0);
+    if (mayBeUnsure) {
+      move(anyUnsure, shownIds, from, to, unsure);
+      hasUnsure |= Arrays.stream(unsure).anyMatch(word -> word != 0);
+    }
+  }
+
+  private static void move(long[] any, long[] shownIds, int from, int to, long[] kept) {
+    for (int word = from; word < Math.min(to, kept.length); word++) {
+      kept[word] |= any[word] & shownIds[word];
+    }
+    Arrays.fill(any, from, to, 0);
   }
 
   /** Also makes room for every sample of the section. */

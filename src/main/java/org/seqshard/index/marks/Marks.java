@@ -144,10 +144,12 @@ public final class Marks {
       if (block.isUsual() || !hasCell(block, offset)) {
         continue;
       }
+      boolean mayBeUnsure = false;
       long[] visible = found.visibleIn(block.section);
       for (block.enter(offset / WORD_BASES); block.nextRun(); ) {
         long least = block.least();
         if (mayFit(least, match)) {
+          mayBeUnsure |= Mark.kind(least) == Mark.UNSURE;
           block.addSamples(
               maxFirst(least, offset, match),
               minLast(least, offset, match),
@@ -157,7 +159,7 @@ public final class Marks {
           block.addSamples(Mark.LAST_PLACE, 0, found.anyListed);
         }
       }
-      found.keep(visible, block.firstSample, block.lastSample);
+      found.keep(visible, block.firstSample, block.lastSample, listsAll, mayBeUnsure);
     }
   }
 

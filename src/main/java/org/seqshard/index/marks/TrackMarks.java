@@ -45,7 +45,8 @@ final class TrackMarks {
 
   /** The marks by family key, for one request and one thread. */
   IntFunction<Marks> reader() {
-    List<BlockCursor> cursors = sections.stream().map(BlockCursor::new).toList();
+    List<BlockCursor> cursors = new ArrayList<>(sections.size());
+    sections.forEach(section -> cursors.add(new BlockCursor(section)));
     Cells kept = CELLS.getIfPresent(this);
     if (kept == null && opened.get() > blocks) {
       opened.set(0);

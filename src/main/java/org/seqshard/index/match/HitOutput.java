@@ -45,6 +45,7 @@ final class HitOutput {
   private final long[] samples;
   private final Ownership ownership;
   private final LaneBitmap carrying = new LaneBitmap();
+  private final LaneBitmap selected = new LaneBitmap();
   private final LaneBitmap facing = new LaneBitmap();
   private final LaneBitmap passing = new LaneBitmap();
   private @Nullable RegionIndex regions;
@@ -160,37 +161,41 @@ final class HitOutput {
       addPassing(hit, visit, lanes, false);
       return;
     }
-    for (int side = 0; side < 2 && !lanes.isEmpty(); side++) {
+    if (!visit.among(lanes, samples, selected)) {
+      return;
+    }
+    for (int side = 0; side < 2; side++) {
       boolean flipped = side == 1;
       Verdict verdict = hit.verdict(hit.strand(flipped));
-      if (verdict != Verdict.NO && visit.facing(lanes, flipped, facing)) {
+      if (verdict != Verdict.NO && visit.facing(selected, flipped, facing)) {
         addPassing(hit, visit, facing, flipped);
         long[] unsure = verdict.unsure();
         if (unsure != null && visit.among(facing, unsure, passing)) {
-          locate(hit, visit, flipped, true);
+          locate(hit, visit, passing, flipped, true);
         }
       }
     }
   }
 
+  /** For a listing, the lanes must be of selected samples. */
   private void addPassing(DictionaryHit hit, BlockVisit visit, LaneBitmap lanes, boolean flipped) {
     Strand strand = hit.strand(flipped);
     Verdict verdict = hit.verdict(strand);
-    if (counts != null && verdict == Verdict.YES) {
-      visit.block.roster().samplesOf(lanes, counts.of(hit, strand));
-    } else if (visit.among(lanes, verdict == Verdict.YES ? samples : verdict.passing(), passing)) {
-      if (counts != null) {
-        visit.block.roster().samplesOf(passing, counts.of(hit, strand));
-      } else {
-        locate(hit, visit, flipped, false);
-      }
+    if (verdict != Verdict.YES && !visit.among(lanes, verdict.passing(), passing)) {
+      return;
+    }
+    LaneBitmap kept = verdict == Verdict.YES ? lanes : passing;
+    if (counts != null) {
+      visit.block.roster().samplesOf(kept, counts.of(hit, strand));
+    } else {
+      locate(hit, visit, kept, flipped, false);
     }
   }
 
-  /** Adds the lanes in {@link #passing}, after a test of each if asked. */
-  private void locate(DictionaryHit hit, BlockVisit visit, boolean flipped, boolean tests) {
-    for (int word = passing.firstWord(); word < passing.endWord(); word += Carriers.WORDS) {
-      carriers().locate(hit, visit.block, passing, word, flipped);
+  /** Adds some lanes, after a test of each if asked. */
+  private void locate(DictionaryHit hit, BlockVisit visit, LaneBitmap lanes, boolean flipped, boolean tests) {
+    for (int word = lanes.firstWord(); word < lanes.endWord(); word += Carriers.WORDS) {
+      carriers().locate(hit, visit.block, lanes, word, flipped);
       if (carriers().size > 0) {
         addLocated(hit, hit.strand(flipped), visit, carriers(), tests);
       }

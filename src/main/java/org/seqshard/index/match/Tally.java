@@ -60,10 +60,7 @@ final class Tally implements Roster.Samples {
   }
 
   private void spill(int word) {
-    long[] counts = spilled();
-    for (int place = 0; place < Long.SIZE; place++) {
-      counts[word * Long.SIZE + place] += inByte(word, place);
-    }
+    addBytes(word, spilled(), word * Long.SIZE);
     Arrays.fill(bytes, word * Byte.SIZE, (word + 1) * Byte.SIZE, 0);
     additions[word] = 1;
   }
@@ -83,8 +80,14 @@ final class Tally implements Roster.Samples {
     return steps;
   }
 
-  private long inByte(int word, int place) {
-    return bytes[word * Byte.SIZE + (place & 7)] >>> (place & -Byte.SIZE) & MOST_IN_A_BYTE;
+  private void addBytes(int word, long[] counts, int at) {
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      int place = at + bit;
+      for (long rest = bytes[word * Byte.SIZE + bit]; rest != 0; rest >>>= Byte.SIZE) {
+        counts[place] += rest & MOST_IN_A_BYTE;
+        place += Byte.SIZE;
+      }
+    }
   }
 
   @Override
@@ -120,29 +123,37 @@ final class Tally implements Roster.Samples {
     if (steps != null) {
       steps.finish();
     }
-    long[] more = wide.hasMore() ? new long[Long.SIZE] : null;
+    long[] more = new long[Long.SIZE];
     int row = firstRow;
     for (int word = 0; word < selected.length; word++) {
       long ones = wide.ones(word);
-      boolean hasBytes = additions[word] != 0;
-      if (more != null) {
-        Arrays.fill(more, 0);
-        wide.addMore(word, selected[word], more);
+      if (!hasMore(word)) {
+        for (long rest = selected[word] & ones; rest != 0; rest &= rest - 1) {
+          samples[row] = (long) word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+          counts[row++] = 1;
+        }
+        continue;
       }
-      for (long rest = counted(word); rest != 0; rest &= rest - 1) {
+      copyNarrow(word, more);
+      wide.addMore(word, selected[word], more);
+      for (long rest = selected[word]; rest != 0; rest &= rest - 1) {
         int place = Long.numberOfTrailingZeros(rest);
+        long count = (ones >>> place & 1) + more[place];
         samples[row] = (long) word * Long.SIZE + place;
-        counts[row] =
-            (ones >>> place & 1)
-                + (more == null ? 0 : more[place])
-                + (hasBytes ? narrow(word, place) : 0);
-        row += Long.signum(counts[row]);
+        counts[row] = count;
+        row += Long.signum(count);
       }
     }
     return row;
   }
 
-  private long narrow(int word, int place) {
-    return inByte(word, place) + (spilled == null ? 0 : spilled[word * Long.SIZE + place]);
+  /** Gives a word's counts, but for the wide ones. */
+  private void copyNarrow(int word, long[] counts) {
+    if (spilled == null) {
+      Arrays.fill(counts, 0);
+    } else {
+      System.arraycopy(spilled, word * Long.SIZE, counts, 0, Long.SIZE);
+    }
+    addBytes(word, counts, 0);
   }
 }

@@ -87,6 +87,9 @@ final class TrackVerdicts {
       exceptions = new Exceptions(choice, holders);
     }
     marks.findExceptions(offset, window, usual != Marks.Answer.NO, exceptions);
+    if (usual == Marks.Answer.NO && !seeksRegionsWithin && !reachesFar && exceptions.areAllSure()) {
+      return Verdict.of(exceptions.fitting().clone(), null, samples);
+    }
     long usualFits = usual == Marks.Answer.YES ? -1 : 0;
     long usualUnsure = usual == Marks.Answer.UNSURE ? -1 : 0;
     long[] passing = new long[samples.length];
