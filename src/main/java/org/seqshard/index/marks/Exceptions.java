@@ -1,9 +1,9 @@
 package org.seqshard.index.marks;
 
+import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import com.google.protobuf.ByteString;
 import org.seqshard.index.sections.Section;
 import org.seqshard.wire.TrackChoice;
 
@@ -63,7 +63,8 @@ public final class Exceptions {
   }
 
   /** Takes over what a block says of its visible samples. */
-  void keep(long[] shownIds, int firstSample, int lastSample, boolean listsAll, boolean mayBeUnsure) {
+  void keep(
+      long[] shownIds, int firstSample, int lastSample, boolean listsAll, boolean mayBeUnsure) {
     int from = firstSample / Long.SIZE;
     int to = lastSample / Long.SIZE + 1;
     move(anyFitting, shownIds, from, to, fitting);

@@ -1,6 +1,5 @@
 package org.seqshard.index.marks;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.seqshard.index.regions.Retained;
-import org.seqshard.index.sections.BlockCursor;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
@@ -42,7 +40,8 @@ public final class MarksIndex {
   public Optional<FileRef> merge(int lowKey, int highKey, Retained retained, FileStore store) {
     try (var out = new MarksWriter(store)) {
       tracks.forEach(
-          (track, ofTrack) -> new MarksMerge(track, ofTrack.sections, retained, out).run(lowKey, highKey));
+          (track, ofTrack) ->
+              new MarksMerge(track, ofTrack.sections, retained, out).run(lowKey, highKey));
       return out.finish();
     }
   }

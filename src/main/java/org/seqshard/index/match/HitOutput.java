@@ -193,7 +193,8 @@ final class HitOutput {
   }
 
   /** Adds some lanes, after a test of each if asked. */
-  private void locate(DictionaryHit hit, BlockVisit visit, LaneBitmap lanes, boolean flipped, boolean tests) {
+  private void locate(
+      DictionaryHit hit, BlockVisit visit, LaneBitmap lanes, boolean flipped, boolean tests) {
     for (int word = lanes.firstWord(); word < lanes.endWord(); word += Carriers.WORDS) {
       carriers().locate(hit, visit.block, lanes, word, flipped);
       if (carriers().size > 0) {

@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Candidate;
+import org.seqshard.index.dna.Probe;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.text.Block;
 import org.seqshard.index.text.Dictionary;
@@ -24,6 +25,9 @@ final class Shortcut {
 
   /** With fewer candidates a motif, it is no repeat. */
   private static final int FEWEST_CANDIDATES = 16;
+
+  /** A vaguer motif has many candidates by chance, at places that no other will ask about. */
+  private static final int FEWEST_SURE_LETTERS = 16;
 
   private final ExcerptCounter counter;
   private final Prefetch prefetch = new Prefetch();
@@ -80,13 +84,19 @@ final class Shortcut {
         && counter.count(excerpt, matcher, offset, verdicts);
   }
 
+  private static boolean isRareByChance(Probe probe) {
+    return Long.bitCount(probe.plainPlaces()) - 2 * probe.maxMismatches() >= FEWEST_SURE_LETTERS;
+  }
+
   /** Takes a family's sites that were not counted here. */
   void learn(int key, List<Site> sites, Dictionary dictionary, List<Block> blocks) {
     Excerpts made = requireNonNull(excerpts);
     ExcerptWriter writer = null;
     for (int i = 0; i < sites.size() && room > 0; i++) {
       int offset = sites.get(i).offset;
-      if (!made.has(key, offset) && misses++ % MISSES_AN_EXCERPT == 0) {
+      if (isRareByChance(sites.get(i).matcher.pattern().probe())
+          && !made.has(key, offset)
+          && misses++ % MISSES_AN_EXCERPT == 0) {
         writer = writer == null ? new ExcerptWriter(dictionary, blocks) : writer;
         room -= made.make(key, offset, writer);
         room = room > 0 ? room : Excerpts.room();

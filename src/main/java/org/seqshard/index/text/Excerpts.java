@@ -13,16 +13,20 @@ import org.seqshard.index.store.StoredFile;
 
 /**
  * The {@link Excerpt}s that have been made of one set of TEXT files. None is dropped to make room
- * for another, so text that outgrows the heap's share costs what it would without them.
- * Thread-safe: a race may lose an excerpt, which is then made again.
+ * for another, so text that outgrows the heap's share costs what it would without them. The
+ * collector may take them all back. Thread-safe: a race may lose an excerpt, which is then made
+ * again.
  */
 public final class Excerpts {
   private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 8;
   private static final long BYTES_AT_ONCE = 1 << 18;
 
+  /** Those of a set in use go too in the end, since other repeats may be asked for by then. */
   private static final Cache<List<String>, Excerpts> BY_FILES =
       Caffeine.newBuilder()
           .expireAfterAccess(Duration.ofMinutes(1))
+          .expireAfterWrite(Duration.ofHours(1))
+          .softValues()
           .scheduler(Scheduler.systemScheduler())
           .executor(Runnable::run)
           .build();

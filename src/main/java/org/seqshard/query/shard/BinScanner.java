@@ -15,7 +15,6 @@ import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.MatchScan;
 import org.seqshard.index.range.BinRange;
 import org.seqshard.index.regions.RegionScan;
-import org.seqshard.index.suffix.Found;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.ScanWork;
 

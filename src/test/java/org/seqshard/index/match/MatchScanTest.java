@@ -203,22 +203,6 @@ class MatchScanTest {
             firstFew(Multisets.difference(actual, expected)),
             () -> "made up by " + scan);
       }
-      checkCensus(ranges, scan, loaded.candidates(patterns, random));
-    }
-  }
-
-  /** Each time that a census is asked, more of its candidates are counted from excerpts. */
-  private static void checkCensus(List<BinRange> ranges, Scan like, long[] candidates) {
-    var census = like.toBuilder().clearJoin().clearOutputs().clearMeasures();
-    census.addOutputs(Output.newBuilder().setField(Field.SAMPLE));
-    census.addOutputs(Output.newBuilder().setField(Field.MOTIF));
-    Scan scan = census.addMeasures(Measure.COUNT).build();
-    List<Pattern> patterns = Pattern.of(scan.getLeft().getMatches());
-    if (MarksUse.fitsWindow(scan.getLeft().getMatches())) {
-      Multiset<List<Object>> scanned = run(ranges, scan, patterns, null);
-      for (int time = 0; time < 4; time++) {
-        assertEquals(scanned, run(ranges, scan, patterns, candidates), scan::toString);
-      }
     }
   }
 

@@ -94,6 +94,12 @@ final class RandomGenomes {
     return genome;
   }
 
+  Genome nextInOneContig() {
+    var genome = new Genome(new LinkedHashMap<>(), new ArrayList<>(), new ArrayList<>());
+    addContig(genome, 0, ancestor.length());
+    return genome;
+  }
+
   private void addContig(Genome genome, int from, int to) {
     var text = new StringBuilder();
     int[] placeOf = new int[to - from + 1];
