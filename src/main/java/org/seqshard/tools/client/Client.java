@@ -206,14 +206,18 @@ public final class Client implements AutoCloseable {
     var retries = retries();
     boolean inDoubt = false;
     int unreached = 0;
+    long firstSince = Long.MAX_VALUE;
     for (int at = turn.getAndIncrement(); ; at++) {
       URI node = nodes.get(Math.floorMod(at, nodes.size()));
       boolean sent = false;
       try {
         // If this try is given up on and a node reads it later, it must not undo newer changes.
-        Call fenced = call.with("since", newestVersion(node));
+        long since = newestVersion(node);
+        firstSince = Math.min(firstSince, since);
         sent = true;
-        return send(node, fenced).json(Outcome.class);
+        Outcome outcome = send(node, call.with("since", since)).json(Outcome.class);
+        // The earlier commit that a node finds may be a try of this very call.
+        return new Outcome(outcome.version(), outcome.changed() || outcome.version() > firstSince);
       } catch (Transport.NotSent e) {
         if (++unreached % nodes.size() == 0) {
           retries.pauseOrThrow(inDoubt ? unknown(e) : e);

@@ -226,6 +226,15 @@ class LoaderTest {
   }
 
   @Test
+  void batchCountsAsLoadedBeforeOnlyIfItsVersionIsOlderThanTheCall() {
+    commitFaults.add(exchange -> reply(exchange, 200, new Outcome(7, false)));
+    commitFaults.add(exchange -> reply(exchange, 200, new Outcome(6, false)));
+
+    assertEquals(new Outcome(7, true), load("a"));
+    assertEquals(new Outcome(6, false), load("a"));
+  }
+
+  @Test
   void commitThatCannotBeSettledIsCalledUnknownAndKeepsItsUploads() {
     commitFaults.add(HANG_UP);
 
