@@ -58,6 +58,8 @@ One entry for each design decision: the problem, the options tried and their num
 | [voter-readmission](voter-readmission.md) | voters whose disks forget |
 | [load-protocol](load-protocol.md) | a batch as one version or none |
 | [sending-genomes](sending-genomes.md) | genomes as deltas, second copies, and resuming |
+| [kept-templates](kept-templates.md) | templates that outlive a load, and senders that never idle |
+| [stalled-disks](stalled-disks.md) | loads that go round a node whose disk has stalled |
 | [build-table](build-table.md) | builds that keep their work and use every core |
 | [placement](placement.md) | where replicas go |
 | [cells](cells.md) | groups as large as memory allows |

@@ -92,7 +92,7 @@ It followed the rewrite of the stored text, marks, sections, uploads, builds, pl
 | --- | --- | --- |
 | **Every migration spoiled the tables of far regions.** The decoder took 24 numbers a list where the release wrote 18. `nearest` and distant track tests failed, and so did every later purge. | Drawn queries on a cluster that the release had written. Five fixed queries and all exports were the same as before, which would have passed for proof. | Fixed in `4bc12af`. `StoredClusterTest` now looks past the halo, and purges. |
 | **One user's flood got another's queries refused.** A lane counted as full by the flooder's requests alone. | `FAILURES_ARE_NAMED`, seed 4105. With floods only: 18 refusals in 9 floods, and none in 8 after the fix. | Fixed in `9a4f495`. |
-| **A hung disk held loads for 46 to 50 s.** Several steps wait for such a node until it ends, which took up to 36 s. | `LOADS_MAKE_PROGRESS`, seeds 4105 and 4107. | We first blamed the sockets that a process keeps while it cannot exit, and closed them (`429836f`); the rule still broke. `d499ba1` ends the node after 25 s. That was not enough. On a quiet machine (seed 4305) one load in seven such faults still took 49 s, and was acknowledged at least 5 s after its commit; why is not known. Loads do not go round a stalled disk. |
+| **A hung disk held loads for 46 to 50 s.** Several steps wait for such a node until it ends, which took up to 36 s. | `LOADS_MAKE_PROGRESS`, seeds 4105 and 4107. | We first blamed the sockets that a process keeps while it cannot exit, and closed them (`429836f`); the rule still broke. `d499ba1` ends the node after 25 s. That was not enough. On a quiet machine (seed 4305) one load in seven such faults still took 49 s, and was acknowledged at least 5 s after its commit; why is not known. Loads [now go round](stalled-disks.md) a stalled disk. |
 | **The judge took a purge after a retag for a version from nowhere.** | `ONE_VERSION_A_CHANGE`, seeds 4302, 4304 and 4308. | The rule was outdated, since a purge now erases replaced tags and tracks. The new one (`d84a62f`) still forbids a version after loads or added tracks alone. It was reviewed apart from its author, and the same histories were judged again. |
 | **A purged genome's files stay mapped for a while after they are deleted.** | By reading the nodes' `/proc/PID/map_files` just after a purge. | Fixed later: the check that ends a purge has each node drop those files and collect its garbage. They are still not overwritten. |
 

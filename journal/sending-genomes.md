@@ -35,7 +35,7 @@ A delta is a list of steps: copy from the template, add literal bases, jump. The
 
 The coder follows the template while it agrees, then tries a substitution, then shifts of up to 64 bases, and last an index of the 32-mers that have a palindrome in the middle. At first that index left out repeats. A test whose random text happened to repeat every 262,144 bases then found no relative at all, and so would have a diploid assembly. It now keeps each 32-mer's first place.
 
-The node never unpacks a genome to disk. It reads the delta twice, 65,536 bases at a time, for the digest and the landmarks, and compares a CRC that the sender took of the bases before coding. A staged bin is a slice of the delta. A builder lists the 512-byte pages of the template that its slices copy, and pulls only those: 840 MB over all ranges, once a build and template. A FASTA upload takes the same path, as a delta of literals.
+The node never unpacks a genome to disk. It reads the delta once, 65,536 bases at a time, for the digest and the landmarks, and compares a CRC that the sender took of the bases before coding. A staged bin is a slice of the delta. A builder lists the 512-byte pages of the template that its slices copy, and pulls only those: 840 MB over all ranges, once a build and template. A FASTA upload takes the same path, as a delta of literals.
 
 A purge deletes templates on the nodes. A running sender could bring one back, so a template's receipt names the last purge, and a node refuses it after a newer one. The sender then makes a new template from the batch in hand.
 
@@ -69,13 +69,29 @@ Deltas alone (`81735a6` against `096a2aa`), with `measure.sh` on four new nodes 
 
 With three warm nodes and the sender on four cores of a machine whose load was 90 to 130, 400 genomes of 50 Mb took 157 CPU s on the nodes and 55 on the sender, in one run: **94 Mb a CPU second, against a target of 150**. On a node, building was 28%, the compiler 20%, uploads 19%, merges 8% and the network 6%.
 
+### A second try at the CPU
+
+`StageCosts` with 1 Gb genomes, on the same crowded machine, where one program's speed swings twofold. Digests and sizes did not change.
+
+| change | CPU s a Gb | kept |
+| --- | --- | --- |
+| digest and landmarks in one pass over the delta, and landmarks counted 4,096 at a time | staging 1.03 to 1.23, then 0.88 to 0.93 | yes |
+| a track's lists by number, without a search for each | three tracks 0.64 to 0.65, then 0.30 to 0.59: mostly noise | yes |
+| the packer tests 32 letters with one branch | packing at best 0.57, then 0.74 | no |
+| the packer and `synth` turn eight letters into 16 bits and back by a table of 512 kB, and the coder loads each word of the template once | packing alone a fifth less, but reading and coding 1.24 to 1.46, then 1.12 to 1.90 | no |
+| the template's blocks are checked only if the sender's CRC fails | not measured | no: only readers that a query's damage test reaches may see unchecked bytes |
+
+A sender spends about 0.7 s a Gb on making the text, 0.9 on packing it and 0.3 on coding it. The packer takes some 45 ns a line at best, and we found no scalar form that is clearly quicker. Sender and staging together are about a third of a load's CPU, so they cannot take 88 Mb a CPU second to 150 by themselves.
+
+Four unrelated genomes of 50 Mb cost two new nodes 83, 88 and 79 CPU s, against the release's 78, 82 and 74 in turn. That leaves out each node's first 8 s, in which the new build compiles more: 30 to 33 s against 16 to 17. Staging is 4% of that load, and the compiler 36%.
+
 ## Getting the template to the nodes
 
 Only nodes that have the template can take deltas, and each costs 750 MB. The sender adds one only while all that have it are busy.
 
 At first the sender sent every copy, six at a time, to at most √n nodes. We had reckoned that a tree gains nothing, since a node that serves queries sends only 8 MB/s. On 100 idle one-core machines, five senders of eight cores each loaded 200 genomes so. Templates took the first 80 s, the rate was then 0.85 GB/s of text a sender, and it reached 2.1 only after three minutes. All 1,000 were staged after 7 min 20 s. Senders were 65% idle, at about 10 CPU s a genome, and a node spent about 14.
 
-Now four copies come from the sender, then each holder feeds one more at a time, up to 1.5 √n, with four streams a core. **That has been run on one machine only.**
+Then four copies came from the sender, and each holder fed one more at a time, up to 1.5 √n, with four streams a core. That was too slow beside traffic, so nodes now [keep templates](kept-templates.md) between loads.
 
 By arithmetic, a holder beside traffic would move 170 MB a genome at 8 MB/s, three fifths of it tracks. So tracks of over 1 MiB go to other nodes.
 
@@ -88,5 +104,4 @@ A stopped sender finds its receipts in a folder, under a hash of each file's pat
 ## Tried, or left
 
 - **Deflate.** At level 1 in 16 kB pages, the BED text shrinks from 12.6 to 4.6 MB in 0.24 s, and the staged tracks from 41 to 24 MB in 1.0 s. Even where a byte costs 12 ns at each end, that hardly pays. Staged tracks are large because each of 90,000 bins has a list in each track, with its nearest regions.
-- **A template that outlives a run** would save the hourly batch its first minutes, but would keep 750 MB of a patient's text on twenty nodes.
 - **The template's landmarks, moved along the delta,** could replace the scan that is a quarter of a node's upload time. Not built.
