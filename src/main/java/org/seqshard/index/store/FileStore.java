@@ -164,8 +164,7 @@ public final class FileStore {
 
   private StoredFile verify(FileRef ref, boolean pastCache) {
     openings.computeIfPresent(
-        ref.getName(),
-        (_, old) -> old.file.ref().equals(ref) && old.file.mapsWhatIsOnDisk() ? old : null);
+        ref.getName(), (_, old) -> old.file.ref().equals(ref) && old.file.untouched() ? old : null);
     Opening opening = opening(ref);
     StoredFile file = opening.file;
     Optional<String> damage =

@@ -6,7 +6,6 @@ import static org.seqshard.index.store.FileFormat.HEADER_BYTES;
 import static org.seqshard.index.store.FileFormat.INT;
 import static org.seqshard.index.store.FileFormat.LONG;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
@@ -32,7 +31,7 @@ public final class StoredFile {
   /** What the views of one opening share. */
   private record Source(
       FileRef ref,
-      File file,
+      Path file,
       @Nullable Object inode,
       long modifiedMillis,
       MemorySegment whole,
@@ -48,19 +47,20 @@ public final class StoredFile {
   private final MemorySegment checksums;
 
   static StoredFile map(FileRef ref, Path path, Runnable onDamage) throws IOException {
-    File file = path.toFile();
-    long modifiedMillis = file.lastModified();
-    Object inode = inode(path);
+    var attributes = Files.readAttributes(path, BasicFileAttributes.class);
     try (var channel = FileChannel.open(path)) {
       MemorySegment whole = Mappings.readingAhead(channel);
       return new StoredFile(
-          new Source(ref, file, inode, modifiedMillis, whole, new AtomicBoolean(), onDamage),
+          new Source(
+              ref,
+              path,
+              attributes.fileKey(),
+              attributes.lastModifiedTime().toMillis(),
+              whole,
+              new AtomicBoolean(),
+              onDamage),
           whole);
     }
-  }
-
-  private static @Nullable Object inode(Path path) throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   private StoredFile(Source source, MemorySegment mapping) {
@@ -85,7 +85,7 @@ public final class StoredFile {
 
   /** The same file through a second mapping, which does not read ahead. */
   StoredFile mapPageByPage() throws IOException {
-    try (var channel = FileChannel.open(source.file.toPath())) {
+    try (var channel = FileChannel.open(source.file)) {
       return new StoredFile(source, Mappings.pageByPage(channel));
     }
   }
@@ -187,15 +187,13 @@ public final class StoredFile {
    * system call.
    */
   public boolean untouched() {
-    return !source.foundDamaged.get() && source.file.lastModified() == source.modifiedMillis;
-  }
-
-  /** Like {@link #untouched}, but also sees a swap or a cut that kept the file's time. */
-  boolean mapsWhatIsOnDisk() {
     try {
-      return untouched()
-          && source.file.length() == source.whole.byteSize()
-          && Objects.equals(source.inode, inode(source.file.toPath()));
+      var now = Files.readAttributes(source.file, BasicFileAttributes.class);
+      // A cut or a swap may keep the file's time, if only by falling in the same tick.
+      return !source.foundDamaged.get()
+          && now.lastModifiedTime().toMillis() == source.modifiedMillis
+          && now.size() == source.whole.byteSize()
+          && Objects.equals(now.fileKey(), source.inode);
     } catch (IOException _) {
       return false;
     }

@@ -165,9 +165,12 @@ class SilentDamageTest {
       assertEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
 
       for (FileRef file : files) {
-        try (var channel = FileChannel.open(store.path(file.getName()), StandardOpenOption.WRITE)) {
+        Path path = store.path(file.getName());
+        var time = Files.getLastModifiedTime(path);
+        try (var channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
           channel.truncate(0);
         }
+        Files.setLastModifiedTime(path, time);
       }
 
       assertNotEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
