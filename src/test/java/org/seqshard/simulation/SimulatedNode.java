@@ -75,7 +75,7 @@ record SimulatedNode(
         return;
       }
       Step step = query.steps.get(index);
-      ticket.bill((double) step.rangeNanos * step.ranges.size());
+      ticket.bill((SimulatedGateway.CALL_NANOS + step.rangeNanos) * step.ranges.size());
       oncePlaced(
           () ->
               gateway.scatter(

@@ -38,7 +38,7 @@ final class ScanRunner {
   private static final double REGION_NANOS = 20;
   private static final double LIST_NANOS = 200;
   private static final double ROW_NANOS = 1000;
-  private static final double CALL_NANOS = 600_000;
+  static final double CALL_NANOS = 600_000;
 
   private final Layout layout;
   private final Dataset dataset;

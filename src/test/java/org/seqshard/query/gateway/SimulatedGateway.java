@@ -28,6 +28,8 @@ import org.seqshard.wire.ShardRequest;
 
 /** A node's scatters and its shard, with no index behind them. */
 public final class SimulatedGateway {
+  public static final double CALL_NANOS = ScanRunner.CALL_NANOS;
+
   private final Machine machine;
   private final Predicate<String> isUp;
   private final NodeLink.Shared shared;
