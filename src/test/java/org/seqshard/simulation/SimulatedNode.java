@@ -38,7 +38,7 @@ record SimulatedNode(
   /** As if it had answered for a long time. */
   void pretendToBeWarm() {
     for (int query = 0; query <= Admission.COLD_QUERIES; query++) {
-      admission.ask("", new Cancellation()).close();
+      admission.ask(Traffic.USER, new Cancellation()).close();
     }
   }
 

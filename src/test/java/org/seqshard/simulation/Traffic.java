@@ -18,6 +18,8 @@ import org.seqshard.simulation.SimulatedNode.Step;
  * one reads an older version than another that ended before it began.
  */
 final class Traffic {
+  static final String USER = "bench";
+
   private static final double REPEATS = 0.03;
   private static final double IN_GENES = 0.2;
   private static final long LIGHT_CALL = 200_000;
@@ -135,7 +137,7 @@ final class Traffic {
       int thisTry = ++tries;
       node.serve(
           new Query(
-              "bench",
+              USER,
               steps,
               version -> end(thisTry, () -> answered(version)),
               code -> end(thisTry, () -> report.failures.add(code))));

@@ -16,12 +16,19 @@ public final class Health implements Rumours {
   private static final int MOST_RUMOURS = 4;
 
   private final Network network;
+  private final Crowding crowding;
   private final UsualDelay usual = new UsualDelay();
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> suspects = new CopyOnWriteArraySet<>();
 
   public Health(Network network) {
     this.network = network;
+    this.crowding = new Crowding(() -> network.clock().nanos());
+  }
+
+  @Override
+  public Crowding crowding() {
+    return crowding;
   }
 
   public Peer of(String node) {

@@ -11,6 +11,11 @@ public interface Rumours {
   Rumours NONE =
       new Rumours() {
         @Override
+        public Crowding crowding() {
+          return new Crowding(() -> 0);
+        }
+
+        @Override
         public List<String> tell() {
           return List.of();
         }
@@ -23,4 +28,7 @@ public interface Rumours {
   List<String> tell();
 
   void hear(List<String> nodes);
+
+  /** The other news that rides on them. */
+  Crowding crowding();
 }

@@ -6,6 +6,9 @@ public interface Account {
   /** The CPU time that the next step is about to cost the cluster. This may wait or throw. */
   void charge(double cpuNanos);
 
+  /** The query's first count would go to nodes that are crowded with such. This may throw. */
+  default void crowded() {}
+
   /** A step took this much longer than the shards say that its work did. */
   default void queued(long nanos) {}
 }

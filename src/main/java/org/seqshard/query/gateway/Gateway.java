@@ -94,7 +94,7 @@ public final class Gateway {
         context(layout, dataset, cancellation, account::queued, MissingRanges::error);
     return new ClusterEngine(
         dataset,
-        new ScanRunner(layout, dataset, search, context, account::charge),
+        new ScanRunner(layout, dataset, search, context, account),
         new Directories(layout, context),
         knownChroms,
         account::charge);

@@ -57,6 +57,7 @@ final class Pipe {
         ShardAsk.newBuilder()
             .setCall(lastCall)
             .setRequest(request)
+            .setCrowding(node.network().health().crowding().tell())
             .addAllRumours(node.network().health().tell()));
     if (broken) {
       endAll();
@@ -112,6 +113,7 @@ final class Pipe {
       heard = true;
       node.heard(first);
       node.network().health().hear(answer.getRumoursList());
+      node.network().health().crowding().hear(answer.getCrowding());
       Call call = answer.getEnd() ? calls.remove(answer.getCall()) : calls.get(answer.getCall());
       if (call != null) {
         call.answered(answer);

@@ -3,6 +3,7 @@ package org.seqshard.query.gateway;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.seqshard.cluster.net.Network;
 import org.seqshard.wire.ShardRequest;
 
 /**
@@ -11,15 +12,24 @@ import org.seqshard.wire.ShardRequest;
  * @param work the request without its ranges
  */
 record RangeWork(ShardRequest work, List<NeededRange> needs) {
+  /** Single copies and their chance candidates take fewer calls than this. */
+  private static final int WIDE_CALLS = 16;
+
   /** Leaves out the ranges that have no files, and so nothing to read. */
   static RangeWork of(ShardRequest.Builder work, List<NeededRange> needs, double cpuNanos) {
-    return new RangeWork(
-        work.setRangeNanos((long) (cpuNanos / Math.max(1, needs.size()))).build(),
-        needs.stream().filter(need -> need.route().range().getFilesCount() > 0).toList());
+    List<NeededRange> read =
+        needs.stream().filter(need -> need.route().range().getFilesCount() > 0).toList();
+    work.setRangeNanos((long) (cpuNanos / Math.max(1, needs.size())));
+    work.setWide(work.getScan().getCombine() && likelyCalls(read) >= WIDE_CALLS);
+    return new RangeWork(work.build(), read);
   }
 
   /** The calls that it takes if every range is asked of its first replica. */
   int likelyCalls() {
+    return likelyCalls(needs);
+  }
+
+  private static int likelyCalls(List<NeededRange> needs) {
     Set<NodeLink> nodes = new HashSet<>();
     for (NeededRange need : needs) {
       List<NodeLink> replicas = need.route().replicas();
@@ -28,6 +38,10 @@ record RangeWork(ShardRequest work, List<NeededRange> needs) {
       }
     }
     return nodes.size();
+  }
+
+  boolean meetsCrowd(Network network) {
+    return work.getWide() && network.health().crowding().isCrowded();
   }
 
   /** Whether ranges answer in parts, at the pace of the client. */

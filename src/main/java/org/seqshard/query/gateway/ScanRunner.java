@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.RowBatch;
@@ -44,15 +43,12 @@ final class ScanRunner {
   private final Dataset dataset;
   private final Search search;
   private final Scatter.Context context;
-  private final DoubleConsumer charge;
+  private final Account account;
+  private volatile boolean hasRead;
 
   ScanRunner(
-      Layout layout,
-      Dataset dataset,
-      Search search,
-      Scatter.Context context,
-      DoubleConsumer charge) {
-    this.charge = charge;
+      Layout layout, Dataset dataset, Search search, Scatter.Context context, Account account) {
+    this.account = account;
     this.layout = layout;
     this.dataset = dataset;
     this.search = search;
@@ -141,6 +137,10 @@ final class ScanRunner {
             && scan.getOutputsList().stream().allMatch(key -> SMALL_KEYS.contains(key.getField()));
     var work = ScanWork.newBuilder().setScan(scan).setCandidates(candidates).setCombine(combine);
     RangeWork errand = RangeWork.of(ShardRequest.newBuilder().setScan(work), needs, cpuNanos);
+    if (!hasRead && errand.meetsCrowd(context.shared().network())) {
+      account.crowded();
+    }
+    hasRead = true;
     LongConsumer spent = prepaid(errand, cpuNanos);
     if (errand.streams() && needs.size() > 1) {
       // Once rows have gone to the client, a missing range can only break the transfer.
@@ -152,11 +152,11 @@ final class ScanRunner {
 
   /** Charges a step's calls and its estimate now, and later what the shards report beyond it. */
   private LongConsumer prepaid(RangeWork errand, double estimateNanos) {
-    charge.accept(CALL_NANOS * errand.likelyCalls() + estimateNanos);
+    account.charge(CALL_NANOS * errand.likelyCalls() + estimateNanos);
     var credit = new AtomicDouble(estimateNanos);
     return nanos -> {
       if (credit.addAndGet(-(double) nanos) < 0) {
-        charge.accept(-credit.getAndSet(0));
+        account.charge(-credit.getAndSet(0));
       }
     };
   }
@@ -164,7 +164,7 @@ final class ScanRunner {
   /** Virtual threads are not preempted, so one that always finds a batch waiting must give way. */
   @SuppressWarnings("ThreadPriorityCheck")
   private RowBatch charged(RowBatch batch) {
-    charge.accept(ROW_NANOS * batch.rows());
+    account.charge(ROW_NANOS * batch.rows());
     Thread.yield();
     return batch;
   }

@@ -33,9 +33,8 @@ public final class Conversation implements StreamObserver<ShardAsk> {
     }
     if (ask.hasRequest()) {
       rumours.hear(ask.getRumoursList());
-      var replies =
-          new Replies(
-              ask.getCall(), answer -> send(answer.addAllRumours(rumours.tell()).build()), false);
+      rumours.crowding().hear(ask.getCrowding());
+      var replies = new Replies(ask.getCall(), this::sendWithNews, false);
       open.put(ask.getCall(), replies);
       handler.accept(ask.getRequest(), replies);
       return;
@@ -46,6 +45,10 @@ public final class Conversation implements StreamObserver<ShardAsk> {
     } else if (replies != null) {
       replies.makeRoom();
     }
+  }
+
+  private void sendWithNews(ShardAnswer.Builder answer) {
+    send(answer.addAllRumours(rumours.tell()).setCrowding(rumours.crowding().tell()).build());
   }
 
   private synchronized void send(ShardAnswer answer) {

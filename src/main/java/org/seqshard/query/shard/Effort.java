@@ -13,9 +13,9 @@ import org.seqshard.common.ErrorCode;
 
 /**
  * The CPU time that one call has taken, measured at its checks for cancellation. Past {@link
- * ShardService#HEAVY_NANOS} it runs only in the heavy lane. There the call that has had least goes
- * first, until calls are long: those run in order of arrival, so that some of them end.
- * Thread-safe.
+ * ShardService#HEAVY_NANOS}, or from its start if it is one of a wide step's, it runs only in the
+ * heavy lane. There the call that has had least goes first, until calls are long: those run in
+ * order of arrival, so that some of them end. Thread-safe.
  */
 final class Effort {
   /**
@@ -28,11 +28,16 @@ final class Effort {
 
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(1);
   private static final int ARRIVAL_BITS = 56;
+
+  /** The ranks below this are of wide steps' calls that have yet to prove heavy. */
+  static final long HEAVY_RANK = 1L << ARRIVAL_BITS;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final AtomicLong ARRIVALS = new AtomicLong();
   private static final ScopedValue<Stint> STINT = ScopedValue.newInstance();
 
   private final @Nullable HeavyLane lane;
+  private final boolean wide;
   private final Cancellation cancellation;
   private final LongConsumer report;
   private long spentNanos;
@@ -43,8 +48,9 @@ final class Effort {
    * @param lane without one, a call that turns out heavy is cancelled
    * @param report is told the nanoseconds of each long stretch, and may throw
    */
-  Effort(@Nullable HeavyLane lane, Cancellation cancellation, LongConsumer report) {
+  Effort(@Nullable HeavyLane lane, boolean wide, Cancellation cancellation, LongConsumer report) {
     this.lane = lane;
+    this.wide = wide && lane != null;
     this.cancellation = cancellation;
     this.report = report;
     cancellation.afterEachStretch(1, Effort::look);
@@ -54,6 +60,10 @@ final class Effort {
   void run(Runnable work) {
     var stint = new Stint();
     try {
+      if (wide) {
+        stint.takeTurn(spend(0));
+        cancellation.check();
+      }
       ScopedValue.where(STINT, stint).run(work);
     } finally {
       stint.leave();
@@ -89,7 +99,7 @@ final class Effort {
       reportedNanos = spentNanos;
     }
     long level = Long.highestOneBit(Math.min(spentNanos, LONG_NANOS) / ShardService.HEAVY_NANOS);
-    return level == 0 ? 0 : level << ARRIVAL_BITS | arrival;
+    return level == 0 && !wide ? 0 : level << ARRIVAL_BITS | arrival;
   }
 
   /**
@@ -106,8 +116,11 @@ final class Effort {
         return;
       }
       long cpu = THREADS.getCurrentThreadCpuTime();
-      long rank = spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos);
+      takeTurn(spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos));
       cpuNanos = cpu;
+    }
+
+    void takeTurn(long rank) {
       if (rank > 0 && lane == null) {
         cancellation.cancel(ErrorCode.CANCELLED, "The call is too heavy for this thread.");
       } else if (rank > 0 && lane != null && (!hasTurn || lane.hasWaiterBefore(rank))) {

@@ -29,6 +29,12 @@ final class HeavyLane {
     return first != null && first.rank < rank;
   }
 
+  synchronized long waitersBefore(long rank) {
+    return waiting.isEmpty()
+        ? 0
+        : waiting.stream().filter(waiter -> waiter.rank < rank && !waiter.served.isDone()).count();
+  }
+
   /** Waits for a turn, which the caller must {@link #leave}. False if it is cancelled first. */
   boolean enter(long rank, Cancellation cancellation) {
     var waiter = new Waiter(rank, new CompletableFuture<>());

@@ -44,6 +44,9 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   /** A request that has taken longer than this takes turns with others like it. */
   public static final long HEAVY_NANOS = 4_000_000;
 
+  /** With this many calls of wide steps waiting for their first turn, gateways start no more. */
+  public static final int CROWD = 40;
+
   /** A listing keeps its thread while its client stalls, so listings may take only a third. */
   private final Semaphore streams = new Semaphore(MAX_REQUESTS / 3);
 
@@ -158,7 +161,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           ErrorCode.OVERLOADED, "Too many listings are running. Try again soon.");
     }
     try {
-      new Effort(heavyLane, replies.cancellation(), replies::spent)
+      new Effort(heavyLane, false, replies.cancellation(), replies::spent)
           .run(
               () -> {
                 for (Target target : targets) {
@@ -184,13 +187,20 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
           replies.spent(nanos);
         };
     var effort =
-        new Effort(replies.onBorrowedThread() ? null : heavyLane, replies.cancellation(), report);
+        new Effort(
+            replies.onBorrowedThread() ? null : heavyLane,
+            request.getWide(),
+            replies.cancellation(),
+            report);
     int cores = Math.clamp(heavyLane.freeTurns(), 1, targets.size());
     try {
       return answer(request, targets, replies, effort);
     } finally {
       replies.worked(effort.spentNanos() / cores);
       longCalls.release(isLong.get() ? 1 : 0);
+      if (heavyLane.waitersBefore(Effort.HEAVY_RANK) >= CROWD) {
+        rumours.crowding().note();
+      }
     }
   }
 

@@ -235,6 +235,11 @@ public final class Lane {
     place.given.complete(true);
   }
 
+  /** Whether another user sends most of the requests. */
+  synchronized boolean isMostlyAnothers(String user) {
+    return askers.isAnotherThan(user);
+  }
+
   public String name() {
     return size.name;
   }

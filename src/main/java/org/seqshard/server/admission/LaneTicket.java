@@ -57,6 +57,16 @@ public final class LaneTicket implements Account, AutoCloseable {
   }
 
   @Override
+  public void crowded() {
+    if (weight != Weight.HEAVY && !admission.lane(Weight.LIGHT).isMostlyAnothers(user)) {
+      cancellation.cancel(
+          ErrorCode.OVERLOADED,
+          "The cluster has no room for another query that asks all of it. Try again shortly.");
+      cancellation.check();
+    }
+  }
+
+  @Override
   public synchronized void queued(long nanos) {
     queuedNanos += nanos;
   }

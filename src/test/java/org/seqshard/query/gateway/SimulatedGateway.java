@@ -62,7 +62,7 @@ public final class SimulatedGateway {
           end ->
               scatter(
                   ranges,
-                  request.getRangeNanos(),
+                  request.toBuilder().clearRanges().build(),
                   context(Integer.MAX_VALUE, replies.cancellation(), _ -> {}),
                   () -> {
                     reply.addAllRanges(ranges);
@@ -106,20 +106,27 @@ public final class SimulatedGateway {
       Runnable then,
       Consumer<SeqshardException> failed) {
     var context = context(Gateway.MAX_FAN_OUT, new Cancellation(), account);
-    scatter(ranges, rangeNanos, context, then, failed);
+    var work = ShardRequest.newBuilder().setScan(ScanWork.newBuilder().setCombine(true));
+    work.setRangeNanos(rangeNanos).setWide(ranges.size() == routes.size());
+    try {
+      if (new RangeWork(work.build(), List.of()).meetsCrowd(machine)) {
+        account.crowded();
+      }
+    } catch (SeqshardException refusal) {
+      failed.accept(refusal);
+      return;
+    }
+    scatter(ranges, work.build(), context, then, failed);
   }
 
   private void scatter(
       List<Integer> ranges,
-      long rangeNanos,
+      ShardRequest request,
       Scatter.Context context,
       Runnable then,
       Consumer<SeqshardException> failed) {
-    var count = ScanWork.newBuilder().setCombine(true);
     var work =
-        new RangeWork(
-            ShardRequest.newBuilder().setScan(count).setRangeNanos(rangeNanos).build(),
-            ranges.stream().map(routes::get).map(NeededRange::whole).toList());
+        new RangeWork(request, ranges.stream().map(routes::get).map(NeededRange::whole).toList());
     new Run(new Scatter(work, context), ranges, then, failed).step();
   }
 

@@ -37,11 +37,16 @@ final class SimulatedShard extends ShardGrpc.ShardImplBase {
     var reply = ShardReply.newBuilder();
     request.getRangesList().forEach(read -> reply.addRanges(read.getRange()));
     replies.worked((long) (nanos * machine.slowness()));
-    replies.serve(end -> run(nanos, replies, end), reply::build);
+    if (heavy.size() >= ShardService.CROWD
+        && heavy.stream().filter(rest -> !rest.replies.cancellation().isCancelled()).count()
+            >= ShardService.CROWD) {
+      machine.health().crowding().note();
+    }
+    replies.serve(end -> run(nanos, request.getWide(), replies, end), reply::build);
   }
 
-  private void run(long nanos, Replies replies, Runnable end) {
-    if (nanos <= ShardService.HEAVY_NANOS) {
+  private void run(long nanos, boolean wide, Replies replies, Runnable end) {
+    if (nanos <= ShardService.HEAVY_NANOS && !wide) {
       machine.compute(nanos, end);
       return;
     }

@@ -29,6 +29,7 @@ class EffortTest {
       var effort =
           new Effort(
               lane,
+              false,
               cancellation,
               nanos -> {
                 reported.addAndGet(nanos);
@@ -69,9 +70,30 @@ class EffortTest {
   }
 
   @Test
+  void callOfAWideStepWaitsForItsTurnButGoesBeforeAHeavyOne() {
+    assertTrue(lane.enter(1, new Cancellation()));
+    var heavy = new Spinner();
+    var spinning = heavy.spinUntil(() -> false);
+    while (!lane.hasWaiterBefore(Long.MAX_VALUE)) {
+      Thread.onSpinWait();
+    }
+    var effort = new Effort(lane, true, new Cancellation(), _ -> {});
+    var wide = CompletableFuture.runAsync(() -> effort.run(() -> {}));
+    while (lane.waitersBefore(Effort.HEAVY_RANK) == 0) {
+      Thread.onSpinWait();
+    }
+    assertFalse(wide.isDone());
+
+    lane.leave();
+    wide.join();
+    heavy.cancel(spinning);
+    assertEquals(1, lane.freeTurns());
+  }
+
+  @Test
   void callWithNoLaneIsCancelledOnceItTurnsOutHeavy() {
     var cancellation = new Cancellation();
-    var effort = new Effort(null, cancellation, _ -> {});
+    var effort = new Effort(null, false, cancellation, _ -> {});
     effort.run(cancellation::check);
     assertFalse(cancellation.isCancelled());
 
