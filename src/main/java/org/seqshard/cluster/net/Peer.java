@@ -44,6 +44,7 @@ public final class Peer {
   private volatile boolean doubted;
   private volatile boolean cold;
   private volatile boolean unmet;
+  private volatile long nextDoubtNanos;
   private volatile long meetFromNanos;
   private volatile long warmFromNanos;
   private volatile long lastDelayNanos;
@@ -59,6 +60,7 @@ public final class Peer {
     long now = clock.nanos();
     heardNanos = now - Timing.SILENT;
     nextPingNanos = clock.listened(now);
+    nextDoubtNanos = now;
     meetFromNanos = now;
     warmFromNanos = now;
     delayedNanos = now;
@@ -214,9 +216,10 @@ public final class Peer {
   /** Another node finds it silent. It is avoided until it answers a ping of this node's own. */
   void doubt(long now) {
     Line stream = line;
-    if (stream != null && stream.isOpen() && !doubted) {
+    if (stream != null && stream.isOpen() && !doubted && now - nextDoubtNanos >= 0) {
       pingIfQuietFor(Timing.RUMOUR_PATIENCES * Timing.LEAST_PATIENCE, now);
       doubted = pinging.get();
+      nextDoubtNanos = doubted ? now + Timing.RUMOUR_GAP : now;
     }
   }
 

@@ -25,6 +25,12 @@ public final class Timing {
   /** And for this many, worth telling others of. */
   static final int RUMOUR_PATIENCES = 5;
 
+  /**
+   * Between two rumours of a node that are checked. Or the pings of hundreds would keep it slow
+   * enough for the next rumour.
+   */
+  static final long RUMOUR_GAP = 2 * SECOND;
+
   /** How long a node's last delays count against it. */
   static final long DELAY_MEMORY = 2 * SECOND;
 
