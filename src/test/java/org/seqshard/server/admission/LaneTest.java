@@ -186,6 +186,20 @@ class LaneTest {
   }
 
   @Test
+  void crowdedShardsRefuseTheUserWhoSendsMostAndNoOther() {
+    var admission = new Admission(1, () -> 100, () -> false, () -> now);
+    IntStream.range(0, 100).forEach(_ -> admission.admit("greedy", new Cancellation()).close());
+    try (var greedy = admission.admit("greedy", new Cancellation());
+        var modest = admission.admit("modest", new Cancellation())) {
+      modest.crowded();
+
+      assertFalse(modest.cancellation().isCancelled());
+      assertEquals(
+          ErrorCode.OVERLOADED, assertThrows(SeqshardException.class, greedy::crowded).code());
+    }
+  }
+
+  @Test
   void heavyQueriesLeaveTheLightLaneFree() {
     var lanes = Stream.generate(() -> lane(1, 1, 0)).limit(3).toList();
     var admission = new Admission(() -> 1, () -> now, _ -> lanes);
