@@ -17,7 +17,13 @@ import org.seqshard.wire.FileRef;
 enum MergePolicy {
   /** While loads keep coming, writing little matters most. */
   LOADING(new Rule(2, 2), new Rule(1, 3)),
-  /** Afterwards, reading few files does. A batch of 200 is merged into 9,000 samples' text. */
+  /** Beside queries, rewriting all text for each batch costs them more than a second file does. */
+  SERVING(new Rule(8, 2), new Rule(8, 2)),
+
+  /**
+   * On an idle node, only reading few files matters. A batch of 200 is merged into 9,000 samples'
+   * text.
+   */
   QUIET(new Rule(64, 2), new Rule(8, 2));
 
   @Immutable

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.replica.Groups;
+import org.seqshard.common.Foreground;
 import org.seqshard.ingest.table.BuildWidth;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
@@ -25,6 +26,9 @@ import org.seqshard.wire.SampleRecord;
 /** Decides which of this node's ranges to merge or split next. Thread-safe. */
 final class Rewrites {
   static final Duration QUIET_AFTER = Duration.ofSeconds(10);
+
+  /** Without a query. A node of a large cluster may get only a few each second. */
+  private static final Duration IDLE_AFTER = Duration.ofSeconds(10);
 
   /** A range under this share of the size limit is not split just to have more ranges. */
   private static final int SMALLEST_SPREAD_DIVISOR = 256;
@@ -43,6 +47,7 @@ final class Rewrites {
 
   private long version;
   private Instant quietFrom = Instant.MIN;
+  private Instant idleFrom = Instant.MIN;
 
   Rewrites(
       Merge merge, Split split, Tasks tasks, Predicate<Range> isBeingCopied, InstantSource clock) {
@@ -123,7 +128,13 @@ final class Rewrites {
       version = state.version();
       quietFrom = clock.instant().plus(QUIET_AFTER);
     }
-    return clock.instant().isBefore(quietFrom) ? MergePolicy.LOADING : MergePolicy.QUIET;
+    if (Foreground.isBusy()) {
+      idleFrom = clock.instant().plus(IDLE_AFTER);
+    }
+    if (clock.instant().isBefore(quietFrom)) {
+      return MergePolicy.LOADING;
+    }
+    return clock.instant().isBefore(idleFrom) ? MergePolicy.SERVING : MergePolicy.QUIET;
   }
 
   /** Replicas draw lots by range. New files would cost a replica that is down its place. */
