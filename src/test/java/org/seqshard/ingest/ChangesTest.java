@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -349,6 +351,38 @@ class ChangesTest {
 
     waiters.forEach(CompletableFuture::join);
     assertEquals(cluster.nodes.reversed().stream().map(node -> node.name).toList(), order);
+  }
+
+  @Test
+  void nodesThatLoseTheRaceForATurnHandTheirChangesOver() {
+    var racing = new CountDownLatch(cluster.nodes.size());
+    var handedOver = new CompletableFuture<Boolean>();
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.hasBeginBuild()) {
+            racing.countDown();
+            Uninterruptibles.awaitUninterruptibly(racing);
+          } else if (command.hasCommitVersion() && !handedOver.isDone()) {
+            handedOver.complete(Patience.await(Duration.ofSeconds(20), this::othersAreIdle));
+          }
+        };
+    List<SampleInput> samples = COHORT.samples(0, cluster.nodes.size());
+    List<Change> changes = samples.stream().map(one -> cluster.upload(List.of(one))).toList();
+
+    var _ =
+        InParallel.sideBySide(
+            changes,
+            change ->
+                cluster.nodes.get(changes.indexOf(change)).loads.commit(change, Optional.empty()));
+
+    assertTrue(handedOver.join());
+    assertEquals(samples.size(), cluster.catalog.state().dataset().samples().size());
+  }
+
+  private boolean othersAreIdle() {
+    String builder = cluster.catalog.state().head().getBuild().getBuilder().getNode();
+    return cluster.nodes.stream()
+        .allMatch(node -> node.name.equals(builder) || node.loads.tasks().isEmpty());
   }
 
   @Test

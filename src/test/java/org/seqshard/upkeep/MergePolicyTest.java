@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
 class MergePolicyTest {
@@ -38,6 +40,17 @@ class MergePolicyTest {
     List<FileRef> all = List.of(file("large", 100 << 20), small.get(1), small.get(0));
 
     assertEquals(small, MergePolicy.QUIET.choose(all));
+  }
+
+  @Test
+  void hourlyBatchJoinsAllTheTextOnlyOnAnIdleNode() {
+    List<FileRef> text =
+        Stream.of(file("batch", 2 << 20), file("cohort", 90 << 20))
+            .map(file -> file.toBuilder().setKind(FileKind.TEXT).build())
+            .toList();
+
+    assertEquals(List.of(), MergePolicy.SERVING.choose(text));
+    assertEquals(text, MergePolicy.QUIET.choose(text));
   }
 
   private static FileRef file(String name, long bytes) {

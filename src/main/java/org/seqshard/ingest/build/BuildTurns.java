@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
@@ -45,8 +46,8 @@ public final class BuildTurns {
     private BuildRecord build;
     private boolean resumed;
 
-    private Turn() {
-      this.build = register();
+    private Turn(BuildRecord build) {
+      this.build = build;
       this.resumed = build.getWork() != build.getId();
     }
 
@@ -72,7 +73,7 @@ public final class BuildTurns {
       return Tries.run(
           () -> {
             if (!isHeld()) {
-              build = register();
+              build = register(() -> true).orElseThrow();
               resumed = true;
             }
             try {
@@ -101,16 +102,24 @@ public final class BuildTurns {
 
   /** Waits for as long as other builds run. */
   public Turn take() {
+    return takeIf(() -> true).orElseThrow();
+  }
+
+  /** Like {@link #take}, but before it joins the queue, it asks whether the turn is worth that. */
+  public Optional<Turn> takeIf(BooleanSupplier worthQueueing) {
     if (own.getQueueLength() >= MOST_WAITING) {
       throw tooManyWaiting();
     }
     try {
       own.acquire();
+      Optional<Turn> turn = Optional.empty();
       try {
-        return new Turn();
-      } catch (RuntimeException e) {
-        own.release();
-        throw e;
+        turn = register(worthQueueing).map(Turn::new);
+        return turn;
+      } finally {
+        if (turn.isEmpty()) {
+          own.release();
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -133,7 +142,7 @@ public final class BuildTurns {
         .filter(node -> !node.equals(self));
   }
 
-  private BuildRecord register() {
+  private Optional<BuildRecord> register(BooleanSupplier worthQueueing) {
     var unused = Stopwatch.createStarted();
     int splits = 0;
     while (true) {
@@ -165,9 +174,12 @@ public final class BuildTurns {
         Optional<BuildRecord> begun =
             catalog.current().build().filter(b -> id.equals(OptionalLong.of(b.getId())));
         if (begun.isPresent()) {
-          return begun.get();
+          return begun;
         }
       } else if (!queue.contains(self)) {
+        if (!worthQueueing.getAsBoolean()) {
+          return Optional.empty();
+        }
         var _ = submit(Command.newBuilder().setQueueBuild(self));
       }
       Tries.pause(LOOK_EVERY);

@@ -1,6 +1,8 @@
 package org.seqshard.ingest.commit;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Json;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -37,6 +40,11 @@ public final class Batches {
   /** Twice what merges leave in a range of seven kinds while they keep up. */
   private static final int CROWDED_FILES = 40;
 
+  /** About a twentieth of the time that even the smallest build takes. */
+  private static final Duration GATHERING_A_NODE = Duration.ofMillis(8);
+
+  private static final Duration LONGEST_GATHERING = Duration.ofSeconds(4);
+
   private final Catalog catalog;
   private final NodeCalls calls;
   private final BuildTurns turns;
@@ -44,7 +52,7 @@ public final class Batches {
   private final List<Waiting> waiting = new ArrayList<>();
   private boolean building;
 
-  /** The outcome is empty if the change turns out to need no build. */
+  /** The outcome is empty if the change turns out to need no build on this node. */
   record Waiting(Coordinator owner, int bytes, CompletableFuture<Optional<Outcome>> outcome) {}
 
   public Batches(Catalog catalog, NodeCalls calls, BuildTurns turns, BuildRunner builds) {
@@ -95,16 +103,39 @@ public final class Batches {
       var _ = Patience.await(last, this::mergesKeepUp);
       List<Waiting> members = List.of();
       try {
-        BuildTurns.Turn turn = turns.take();
+        Optional<BuildTurns.Turn> turn = turns.takeIf(this::keepsAny);
+        if (turn.isEmpty()) {
+          continue;
+        }
+        Uninterruptibles.sleepUninterruptibly(gathering());
         members = takeThoseThatGoTogether();
         var watch = Stopwatch.createStarted();
-        new Batch(catalog, builds, turn, members).run();
+        new Batch(catalog, builds, turn.get(), members).run();
         last = watch.elapsed();
       } catch (RuntimeException | Error e) {
         (members.isEmpty() ? takeThoseThatGoTogether() : members)
             .forEach(member -> member.outcome().completeExceptionally(e));
       }
     }
+  }
+
+  /**
+   * Gives back the changes that can go to another node's build. Those that arrive together at
+   * several nodes would otherwise each get a build of their own.
+   */
+  private synchronized boolean keepsAny() {
+    CatalogState state = catalog.current();
+    waiting.removeIf(
+        change ->
+            change.owner().otherBuilder(state).isPresent()
+                && change.outcome().complete(Optional.empty()));
+    return !waiting.isEmpty();
+  }
+
+  /** For the changes that other nodes are handing over. */
+  private Duration gathering() {
+    return Comparators.min(
+        GATHERING_A_NODE.multipliedBy(catalog.current().nodes().size()), LONGEST_GATHERING);
   }
 
   /** Waiting is no use for a range with a replica down, which may not be merged. */

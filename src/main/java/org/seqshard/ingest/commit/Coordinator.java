@@ -100,14 +100,18 @@ public final class Coordinator {
       // Before the wait for a turn, so that the client need not wait to hear of a loss.
       requireUploads(revision);
       CatalogState state = catalog.current();
-      Optional<String> builder =
-          batches.turns().otherBuilder(state).filter(node -> !silentBuilders.contains(node));
+      Optional<String> builder = otherBuilder(state);
       Optional<Outcome> outcome =
           builder.isPresent() ? handOver(builder.get(), state) : batches.build(this);
       if (outcome.isPresent()) {
         return outcome.get();
       }
     }
+  }
+
+  /** The node to hand the change to, if it is not to be built here. */
+  Optional<String> otherBuilder(CatalogState state) {
+    return batches.turns().otherBuilder(state).filter(node -> !silentBuilders.contains(node));
   }
 
   private Optional<Outcome> handOver(String builder, CatalogState state) {
