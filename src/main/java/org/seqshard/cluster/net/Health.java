@@ -21,6 +21,9 @@ public final class Health implements Rumours {
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
   private final Set<Peer> suspects = new CopyOnWriteArraySet<>();
 
+  /** Drawn at first use, since the network is still being made when this is. */
+  private volatile double jitter;
+
   public Health(Network network) {
     this.network = network;
     this.crowding = new Crowding(() -> network.clock().nanos());
@@ -37,6 +40,14 @@ public final class Health implements Rumours {
 
   int size() {
     return peers.size();
+  }
+
+  /** How long all of a node's peers should take to connect to it anew, with this one's jitter. */
+  long renewalNanos() {
+    if (jitter == 0) {
+      jitter = network.random().nextDouble(1, 2);
+    }
+    return (long) (jitter * Timing.RENEWAL_A_PEER * size());
   }
 
   public UsualDelay usual() {

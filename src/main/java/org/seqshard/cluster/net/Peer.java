@@ -98,7 +98,7 @@ public final class Peer {
 
   public boolean isSuspect(long now) {
     long waited = pingWaitNanos(now);
-    if (waited > (pingedWhileConnected ? Timing.SILENT : Timing.HANDSHAKE)) {
+    if (waited > spread(pingedWhileConnected ? Timing.SILENT : Timing.HANDSHAKE)) {
       giveUp();
     }
     return failed || doubted || waited > Timing.SUSPECT_PATIENCES * usual.patienceNanos();
@@ -113,6 +113,14 @@ public final class Peer {
     return isSuspect(now)
         && (failed || (pinging.get() && pingedWhileConnected))
         && clock.listened(now) - unansweredNanos > Timing.SILENT;
+  }
+
+  /**
+   * A wait that ends in a handshake. In a large cluster it is longer, and differs from node to
+   * node: hundreds of handshakes at once would keep a peer that is only slow silent for good.
+   */
+  private long spread(long nanos) {
+    return Math.max(nanos, network.health().renewalNanos());
   }
 
   private long pingWaitNanos(long now) {
@@ -134,7 +142,7 @@ public final class Peer {
 
   /** The voters hear it again after so long that TCP's back-off would outlast a new handshake. */
   public void returned() {
-    if (clock.nanos() - heardNanos > Timing.SILENT) {
+    if (clock.nanos() - heardNanos > spread(Timing.SILENT)) {
       renew();
     }
   }
@@ -182,7 +190,7 @@ public final class Peer {
     pingedWhileConnected = stream == null ? network.isConnected(name) : stream.isOpen();
     pingedNanos = listened;
     unansweredNanos = failed ? unansweredNanos : listened;
-    long backOff = Math.min((listened - unansweredNanos) / 2, Timing.LONGEST_RETRY_GAP);
+    long backOff = Math.min((listened - unansweredNanos) / 2, spread(Timing.LONGEST_RETRY_GAP));
     nextPingNanos = listened + Timing.RETRY_GAP + network.random().nextLong(Math.max(1, backOff));
     if (!pinging.compareAndSet(false, true)) {
       return;

@@ -49,6 +49,9 @@ public final class Timing {
   /** A node is silent. Its connection is given up, since TCP may be backing off. */
   public static final long SILENT = 2 * SECOND;
 
+  /** Or later, if this for each peer is more: about what the two handshakes cost a cold core. */
+  static final long RENEWAL_A_PEER = 40 * MILLI;
+
   static final long CONNECT = 3 * SECOND;
 
   /** Cold nodes that all connect at once need seconds, and starting again only adds to that. */
