@@ -51,10 +51,13 @@ final class Heat {
     }
     double coreNanos = (double) elapsed.toNanos() * Runtime.getRuntime().availableProcessors();
     Map<Integer, Long> busy = busyNanos.get();
+    // Calls that wait side by side add up to more than the cores have. A node that is merely slow
+    // would then find every range hot, and add copies to its trouble.
+    double allNanos = Math.max(coreNanos, (double) (sum(busy) - sum(atWindowStart)));
     hot.clear();
     busy.forEach(
         (range, nanos) -> {
-          double share = (nanos - atWindowStart.getOrDefault(range, 0L)) / coreNanos;
+          double share = (nanos - atWindowStart.getOrDefault(range, 0L)) / allNanos;
           shares.put(range, share);
           if (share >= HOT) {
             hot.add(range);
@@ -62,5 +65,9 @@ final class Heat {
         });
     atWindowStart = busy;
     windowStart = now;
+  }
+
+  private static long sum(Map<Integer, Long> nanos) {
+    return nanos.values().stream().mapToLong(Long::longValue).sum();
   }
 }

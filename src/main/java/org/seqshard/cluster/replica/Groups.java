@@ -1,5 +1,6 @@
 package org.seqshard.cluster.replica;
 
+import com.google.common.primitives.Longs;
 import java.util.HashMap;
 import java.util.Map;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -30,6 +31,14 @@ public final class Groups {
 
   /** Of a node's cache, below which a group of suffixes is not halved. */
   private static final double SUFFIX_GROUP_SHARE = 0.125;
+
+  /**
+   * A seek in a track calls about half of its groups. So those of a large one may take this much of
+   * the cache, until they are as few as these.
+   */
+  private static final double TRACK_GROUP_SHARE = 0.3;
+
+  private static final int FEW_TRACK_GROUPS = 16;
 
   /** A cell is wide enough that a node gets no more of a usual batch: 9 s beside queries. */
   private static final double BATCH_BYTES_A_NODE = 72e6;
@@ -129,7 +138,13 @@ public final class Groups {
     if (layer.isBins()) {
       return share == 0 ? binGroupBytes() : ofCell;
     }
-    return Math.max(Math.max(ofCell, suffixGroupBytes()), wholeLayerRoom.getOrDefault(layer, 0L));
+    long ofTrack =
+        layer.track().isEmpty()
+            ? 0
+            : Math.min(
+                (long) (TRACK_GROUP_SHARE * cacheBytes),
+                layerBytes.getOrDefault(layer, 0L) / FEW_TRACK_GROUPS);
+    return Longs.max(ofCell, ofTrack, suffixGroupBytes(), wholeLayerRoom.getOrDefault(layer, 0L));
   }
 
   private long binGroupBytes() {

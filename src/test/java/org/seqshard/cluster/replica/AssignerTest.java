@@ -94,7 +94,14 @@ class AssignerTest {
 
     assertTrue(cluster.teams(BIN_RANGE).stream().allMatch(team -> team.size() == 3));
     assertTrue(cluster.cover(BIN_RANGE) <= 140, () -> "" + cluster.cover(BIN_RANGE));
-    assertTrue(cluster.mostBytesOnANode() <= 3_300 * MB, () -> "" + cluster.mostBytesOnANode());
+    assertTrue(
+        cluster.ranges(SUFFIX_RANGE).stream()
+                .filter(range -> range.getSection().getTrack().equals("gene"))
+                .map(Range::getGroup)
+                .distinct()
+                .count()
+            <= 36);
+    assertTrue(cluster.mostBytesOnANode() <= 3_600 * MB, () -> "" + cluster.mostBytesOnANode());
     for (Range range : cluster.ranges(SUFFIX_RANGE)) {
       assertEquals(
           range.getSection().getTrack().equals("promoter"), range.getReplicasCount() == 400);
