@@ -56,4 +56,4 @@ They were then bound by their CPU, at about 12 s a genome. The changes came toge
 
 ## The time left
 
-The display used the last minute's pace, which swung with each burst: in one small run it began at 5 h 37 min for a load of under 8 minutes. It now shows nothing before 5% or a minute, ignores files that are read again, and takes the pace over the later half of the run. In one sender's log of the full load it predicted an end at 866 s at first, between 440 and 740 s up to the third minute, and from then on within 50 s of the true 560. It covers the reading of the input, and not the build.
+The display used the last minute's pace, which swung with each burst: in one small run it began at 5 h 37 min for a load on course for about 8 minutes. It now shows nothing before 5% or a minute, ignores files that are read again, and takes the pace over the later half of the run. In one sender's log of the full load it predicted an end at 915 s at first, between 460 and 780 s up to the third minute, and from then on within 50 s of the true 560. It covers the reading of the input, and not the build.
