@@ -210,12 +210,18 @@ public final class LoadCluster implements AutoCloseable {
 
     /** As deltas against the first of them. */
     List<Change.Sample> uploadCoded(List<SampleInput> samples) {
+      return uploadCoded(samples, _ -> {});
+    }
+
+    /** Tells the template's name before any genome is sent. */
+    List<Change.Sample> uploadCoded(List<SampleInput> samples, Consumer<String> template) {
       try (var words = new Spill(scratch);
           var own = new Spill(scratch)) {
         MemorySegment text =
             read(samples.getFirst().fasta(), in -> DeltaFasta.found(in, "a", words, own));
         var name =
             Optional.of(loads.templates().upload(streamOf(words), Optional.empty()).template());
+        name.ifPresent(template);
         var index = new TemplateIndex(Template.of(text));
         return samples.stream().map(sample -> uploadCoded(sample, index, name)).toList();
       }

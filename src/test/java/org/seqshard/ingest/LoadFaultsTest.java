@@ -11,8 +11,13 @@ import io.grpc.StatusRuntimeException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -324,6 +330,30 @@ class LoadFaultsTest {
 
     String reason = RpcErrors.fromStatus(coordinator.name, refusal).getMessage();
     assertTrue(reason.contains("purge"), reason);
+  }
+
+  @Test
+  void damageToATemplateIsNotBlamedOnTheGenome() {
+    Consumer<String> spoil =
+        name -> {
+          var _ = coordinator.loads.templates().piece(name, 0, 1);
+          try (var found = Files.walk(coordinator.scratch.resolveSibling("templates"))) {
+            Path file = found.filter(path -> path.endsWith(name)).findAny().orElseThrow();
+            FileTime time = Files.getLastModifiedTime(file);
+            try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+              channel.write(ByteBuffer.wrap(new byte[] {1, 2, 3, 4}), channel.size() / 2);
+            }
+            Files.setLastModifiedTime(file, time);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+
+    var failure =
+        assertThrows(
+            SeqshardException.class, () -> coordinator.uploadCoded(COHORT.samples(0, 1), spoil));
+
+    assertEquals(ErrorCode.UNAVAILABLE, failure.code());
   }
 
   @Test

@@ -6,7 +6,9 @@ import static org.seqshard.index.store.FileFormat.LONG;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.index.dna.Bases;
+import org.seqshard.index.store.StoredFile;
 
 /**
  * The text from which deltas copy, packed as in {@link Bases}, with {@link #MARGIN} unused bases at
@@ -21,6 +23,7 @@ public final class Template {
   private final long length;
   private final long[] firstWords;
   private final List<MemorySegment> stretches;
+  private final @Nullable StoredFile file;
 
   /** Only a guess at the next copy's stretch, so threads may race on it. */
   private int lastStretch;
@@ -31,6 +34,20 @@ public final class Template {
 
   /** Has only some stretches, which start at these words, in ascending order. */
   Template(long length, long[] firstWords, List<MemorySegment> stretches) {
+    this(length, firstWords, stretches, null);
+  }
+
+  /**
+   * For decoding only. Each copy checks what it reads, since checking all beforehand would be a
+   * second pass over a file that may not stay in the cache.
+   */
+  public static Template in(StoredFile file) {
+    return new Template(lengthOf(file.size()), new long[0], List.of(), file);
+  }
+
+  private Template(
+      long length, long[] firstWords, List<MemorySegment> stretches, @Nullable StoredFile file) {
+    this.file = file;
     this.length = length;
     this.firstWords = firstWords;
     this.stretches = stretches;
@@ -76,9 +93,16 @@ public final class Template {
     int last = (at + count - 1) >>> 5;
     long before = into[first];
     long start = from < length ? from - (at & 31) : mirror(from - (at & 31));
-    int stretch = stretchOf(start >>> 5);
-    MemorySegment words = stretches.get(stretch);
-    long word = (start >>> 5) - firstWords[stretch];
+    MemorySegment words;
+    long word;
+    if (file == null) {
+      int stretch = stretchOf(start >>> 5);
+      words = stretches.get(stretch);
+      word = (start >>> 5) - firstWords[stretch];
+    } else {
+      word = from < length ? 0 : last - first;
+      words = file.read(((start >>> 5) - word) * Long.BYTES, (last - first + 2L) * Long.BYTES);
+    }
     int skipped = (int) start & 31;
     if (from < length) {
       long left = words.getAtIndex(LONG, word);

@@ -88,7 +88,7 @@ public final class Staging {
     return queue.admit(
         scratch,
         workspace -> {
-          Template text = words.map(file -> Template.of(file.readAll())).orElse(Template.NONE);
+          Template text = words.map(Template::in).orElse(Template.NONE);
           var source = new GenomeStager.Source(form, raw, fileName, text);
           var staged = GenomeStager.stage(source, radius, guide, workspace.store());
           var upload =

@@ -47,7 +47,9 @@ import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.spill.Spill;
+import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.FileStore;
+import org.seqshard.wire.FileKind;
 import org.seqshard.wire.PackedPiece;
 
 class GenomeStagerTest {
@@ -447,7 +449,11 @@ class GenomeStagerTest {
   }
 
   private GenomeStager.Staged stage(Coded coded) throws IOException {
-    return stage(GenomeStager.Form.PACKED, coded.pieces(), Template.of(coded.words()), RADIUS);
+    try (FileOutput out = store.create(FileKind.TEMPLATE)) {
+      out.write(coded.words());
+      Template template = Template.in(store.open(out.finish()));
+      return stage(GenomeStager.Form.PACKED, coded.pieces(), template, RADIUS);
+    }
   }
 
   /**
