@@ -64,6 +64,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [placement](placement.md) | where replicas go |
 | [cells](cells.md) | groups as large as memory allows |
 | [merges-and-clean-up](merges-and-clean-up.md) | merges, splits and deletion |
+| [upkeep-at-full-size](upkeep-at-full-size.md) | builds, merges and placement on 400 machines |
 | [purge](purge.md) | taking a sample off every disk |
 | [migration](migration.md) | from the files of 0.1.0 to those of today |
 | [silent-nodes](silent-nodes.md) | paused nodes and hung disks |

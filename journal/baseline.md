@@ -178,7 +178,8 @@ the same kind. 0.1.0 was to run in turn with it, and `experiments/census-costs/s
 the time. So the gain over 0.1.0 on the stand-in has never been measured side by side.
 
 One copy fell from 0.0118 to 0.0104 bytes a base: regions from 1,546 to 721 MB and text from 1,342 to 1,081. The suffix ranges
-**rose from 944 to 1,492 MB**, and we did not find why. That is half of what the target is missed by.
+seemed to rise from 944 to 1,492 MB, but the first figure was probably short. Both builds later wrote 141 MB of them for the same
+3,000 genomes of 4 Mb, and the stand-in's `plain` sections alone are 924 MB.
 
 The first quiet `bench peers` against 0.1.0 also came last, and showed that 64 genomes pay for the design: 1.30 times the CPU for
 motifs, 1.16 for listing, and 0.73 and 0.75 of the rate for the join and the first batch. Runs on the crowded machine had put

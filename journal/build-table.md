@@ -95,7 +95,7 @@ Starting with four ranges a core avoids most splits of bins: 1,500 ranges hold 4
 
 No order failed, and no range had over 14 files. We had expected builders to be short of CPU. Three of four sampled nodes were idle half the time, with 6 to 10% of the core in build threads and about 25% in the network. The fourth took uploads, was saturated, and lost a tenth to a fifth of its time to its host. Every stage waited for nodes like it. That led to hedging sooner, to build threads that go before uploads and merges, to twelve pulls at once in place of four, and to one partner for each builder, which should halve the calls of a shuffle. Those four were not timed, singly or together, and neither was the pause for merges.
 
-The same on 160 cores, and on separate machines with faults, was not run, so the rate's growth with the machines is not known.
+[Later runs](upkeep-at-full-size.md) had 400.
 
 `experiments/load-speed/builds.sh` ran on a machine whose load was 50 to 200 on 32 cores, so only large ratios mean anything. With six nodes and three senders of 200 Mb genomes at `4f0d5e9`, 216 samples took 202 s, then 143 s with a node paused or killed every 30 s, then 97 s. The machine's other work explains the order. Builds in which orders failed took 9 and 13 s, against 8 to 14 for the others of that round. The fullest range had 27, 46 and 31 files after each round.
 

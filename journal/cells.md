@@ -41,7 +41,7 @@ With 9,000 genomes of 3 Mb on 25 and on 100 machines, every node held everything
 | bins, a single copy | 800, six a node | 1 |
 | bins, a repeat | | 134; the least possible is 133 |
 
-The larger groups were taken out again. They put up to 1 GB of hot pages on each node, not 0.3, and a run with 200 genomes of 3 Gb on 100 machines already had 200 to 600 major faults a second on each. The two were not compared under traffic.
+The larger groups were taken out again. They put up to 1 GB of hot pages on each node, not 0.3, and a run with 200 genomes of 3 Gb on 100 machines already had 200 to 600 major faults a second on each. The two were not compared under traffic. At full size they [came back in part](upkeep-at-full-size.md#what-the-load-showed).
 
 The fullest node has about 3 GB. The ranges and nodes take 80 kB of the catalog before their files' names, and the leader plans in 15 ms. A cluster that began with 32 ranges of bins and grew by splits has worse copysets: a repeat calls 154 to 187 nodes.
 
