@@ -25,8 +25,18 @@ record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target
   /** A visit of 5 µs to each range of 10 million entries that a seed's exact part spans. */
   private static final double SPANNED_ENTRY_NANOS = 0.0005;
 
-  /** The time of a seed, with the handling of its candidates. */
-  record Cost(double nanos, double candidates) {}
+  /** About what a range of the usual size holds. */
+  private static final double RANGE_ENTRIES = 15e6;
+
+  /** With more ranges than this, each further one that a seed spans is mostly a further call. */
+  private static final int SPREAD_RANGES = 16;
+
+  /**
+   * The time of a seed, with the handling of its candidates.
+   *
+   * @param spanned the entries whose keys start with its exact part
+   */
+  record Cost(double nanos, double candidates, double spanned) {}
 
   static SeedCosts of(Probe probe, SeekTarget target) {
     return new SeedCosts(
@@ -36,7 +46,12 @@ record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target
   /** What a choice of seeds should keep low. */
   double weight(Seed seed) {
     Cost cost = cost(seed);
-    return cost.nanos + (target.callsForChance() ? Math.min(1, cost.candidates) * CALL_NANOS : 0);
+    double calls = Math.min(1, cost.candidates) + (isSpread() ? cost.spanned / RANGE_ENTRIES : 0);
+    return cost.nanos + (target.callsForChance() ? calls * CALL_NANOS : 0);
+  }
+
+  private boolean isSpread() {
+    return target.entries() > SPREAD_RANGES * RANGE_ENTRIES;
   }
 
   Cost cost(Seed seed) {
@@ -48,10 +63,12 @@ record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target
     double[] shares = new double[maxMismatches + 1];
     shares[0] = 1;
     double nanos = 0;
+    double spanned = 0;
     for (int bases = 1; bases <= rightBases; bases++) {
       compare(shares, seed.start() + bases - 1, seed.allowedThrough(bases - 1));
       if (bases == exactBases) {
-        nanos += sum(shares) * entries * SPANNED_ENTRY_NANOS;
+        spanned = sum(shares) * entries;
+        nanos += spanned * SPANNED_ENTRY_NANOS;
       }
       if (bases == readBases) {
         nanos += sum(shares) * (Math.scalb(READ_NANOS, 2 * bases) + entries * ENTRY_NANOS);
@@ -61,7 +78,7 @@ record SeedCosts(int length, int maxMismatches, long excluded, SeekTarget target
       compare(shares, place, maxMismatches);
     }
     double candidates = sum(shares) * entries;
-    return new Cost(nanos + candidates * CANDIDATE_NANOS, candidates);
+    return new Cost(nanos + candidates * CANDIDATE_NANOS, candidates, spanned);
   }
 
   private void compare(double[] shares, int place, int allowed) {
