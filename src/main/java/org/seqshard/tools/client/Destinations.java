@@ -46,6 +46,10 @@ final class Destinations {
     int crowding;
 
     int running;
+
+    /** Those of the running turns that need a template. */
+    int coded;
+
     int taken;
     long avoidedUntilNanos = System.nanoTime();
 
@@ -81,6 +85,7 @@ final class Destinations {
         sending++;
       }
       destination.running++;
+      destination.coded += template == null ? 0 : 1;
       destination.taken++;
     }
 
@@ -160,6 +165,7 @@ final class Destinations {
     public void close() {
       synchronized (Destinations.this) {
         destination.running--;
+        destination.coded -= template == null ? 0 : 1;
         endBringing();
       }
     }
@@ -211,7 +217,9 @@ final class Destinations {
   synchronized Optional<Turn> widen(SenderTemplate template) {
     List<Destination> holders = holders(template);
     boolean queueing =
-        !holders.isEmpty() && holders.getFirst().running > 0 && holders.getLast().running > 1;
+        !holders.isEmpty()
+            && holders.getFirst().running > 0
+            && holders.stream().anyMatch(d -> d.coded > 1);
     return queueing
             && !template.isPurged()
             && holders.size() + arriving(template) < mostHolders

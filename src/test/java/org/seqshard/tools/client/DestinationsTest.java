@@ -40,6 +40,9 @@ class DestinationsTest {
   void templateSpreadsOnlyOnceGenomesQueueAndFromEachHolderToOneAtATime() {
     destinations.addHolders(template, NODES.subList(0, 3));
     take(3);
+    for (int whole = 0; whole < NODES.size(); whole++) {
+      var _ = destinations.take(null);
+    }
     assertFalse(destinations.widen(template).isPresent());
 
     take(1);
