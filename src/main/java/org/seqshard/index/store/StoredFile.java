@@ -90,16 +90,23 @@ public final class StoredFile {
     }
   }
 
-  /** Brings a stretch into the system's cache, and touches it through this mapping. */
-  public void load(long from, long to) {
+  /**
+   * Brings a stretch into the system's cache, and touches it through this mapping. Returns about
+   * how many bytes of it were not there.
+   */
+  public long load(long from, long to) {
+    long missing = 0;
     for (long at = from; at < to; at += LOAD_BYTES) {
-      mapping.asSlice(HEADER_BYTES + at, Math.min(LOAD_BYTES, to - at)).load();
+      MemorySegment step = mapping.asSlice(HEADER_BYTES + at, Math.min(LOAD_BYTES, to - at));
+      missing += step.asSlice(step.byteSize() / 2, 1).isLoaded() ? 0 : step.byteSize();
+      step.load();
     }
+    return missing;
   }
 
   /** The same for all of it, with its checksums. */
-  public void loadAll() {
-    load(0, body.byteSize() + checksums.byteSize());
+  public long loadAll() {
+    return load(0, body.byteSize() + checksums.byteSize());
   }
 
   /** How many bytes the writer wrote. */

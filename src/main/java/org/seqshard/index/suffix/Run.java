@@ -99,18 +99,20 @@ final class Run {
   }
 
   /** Brings all but the rests into the system's cache. */
-  void loadSieves() {
-    file.load(0, blocksAt);
+  long loadSieves() {
+    long missing = file.load(0, blocksAt);
     for (int line = 0; line < lines; line += BLOCK_LINES) {
-      file.load(sievesAt(line, false), restsAt(line));
+      missing += file.load(sievesAt(line, false), restsAt(line));
     }
-    file.load(tableAt, file.size());
+    return missing + file.load(tableAt, file.size());
   }
 
-  void loadRests() {
+  long loadRests() {
+    long missing = 0;
     for (int line = 0; line < lines; line += BLOCK_LINES) {
-      file.load(restsAt(line), Math.min(tableAt, sievesAt(line, false) + blockBytes));
+      missing += file.load(restsAt(line), Math.min(tableAt, sievesAt(line, false) + blockBytes));
     }
+    return missing;
   }
 
   /** Loads some lines into the cache, all at once. */

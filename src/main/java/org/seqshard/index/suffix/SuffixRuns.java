@@ -27,14 +27,14 @@ public final class SuffixRuns {
     return new Run(run).restBytes();
   }
 
-  /** Brings those into the system's cache. */
-  public static void loadRests(StoredFile run) {
-    new Run(run).loadRests();
+  /** Brings those into the system's cache, as {@link StoredFile#load} does. */
+  public static long loadRests(StoredFile run) {
+    return new Run(run).loadRests();
   }
 
   /** The same for all the others. */
-  public static void loadSieves(StoredFile run) {
-    new Run(run).loadSieves();
+  public static long loadSieves(StoredFile run) {
+    return new Run(run).loadSieves();
   }
 
   /** About how many entries runs of this total size hold. */

@@ -37,11 +37,12 @@ record FileUse(StoredFile file, Part part, double pages) {
     };
   }
 
-  void load() {
-    switch (part) {
+  /** Returns about how many bytes had to be read. */
+  long load() {
+    return switch (part) {
       case ALL -> file.loadAll();
       case SIEVES -> SuffixRuns.loadSieves(file);
       case RESTS -> SuffixRuns.loadRests(file);
-    }
+    };
   }
 }

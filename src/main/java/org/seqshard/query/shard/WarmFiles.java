@@ -29,6 +29,12 @@ final class WarmFiles implements Runnable {
   /** The rest is left to loads, merges and other queries. */
   private static final double CACHE_SHARE = 0.85;
 
+  /** It keeps this much however little of it stays. */
+  private static final double LEAST_CACHE_SHARE = 0.25;
+
+  /** The share of the cache that each round wins back, which makes 3 MB a second of 2.4 GB. */
+  private static final double REGAINED_SHARE = 0.0025;
+
   /** Each page that queries have read lately earns a file so many bytes of the cache. */
   private static final int BYTES_A_READ = 1 << 20;
 
@@ -40,15 +46,18 @@ final class WarmFiles implements Runnable {
 
   private record Recent(FileUse use, int round) {}
 
-  private final long room;
+  private final long cacheBytes;
   private final Supplier<List<FileUse>> newUses;
   private final Map<String, Recent> recent = new HashMap<>();
   private final Map<String, Long> touchedNanos = new HashMap<>();
   private int round;
+  private double room;
+  private long chosenBytes;
 
   /** The supplier gives the uses since it was last asked. */
   WarmFiles(long cacheBytes, Supplier<List<FileUse>> newUses) {
-    this.room = (long) (CACHE_SHARE * cacheBytes);
+    this.cacheBytes = cacheBytes;
+    this.room = CACHE_SHARE * cacheBytes;
     this.newUses = newUses;
   }
 
@@ -77,13 +86,24 @@ final class WarmFiles implements Runnable {
 
   private void warm(FileUse use) {
     Long touched = touchedNanos.get(use.name());
-    if (touched == null || System.nanoTime() - touched > TOUCH_NANOS) {
-      use.counting().load();
+    long untouched = touched == null ? Long.MAX_VALUE : System.nanoTime() - touched;
+    if (untouched > TOUCH_NANOS) {
+      long missing = use.counting().load();
+      if (untouched < 3 * TOUCH_NANOS) {
+        giveUp(missing);
+      }
       touchedNanos.put(use.name(), System.nanoTime());
     }
     if (touched == null) {
       // The queries' own mapping would else take a fault for every 16 pages.
       use.load();
+    }
+  }
+
+  /** So many bytes did not stay, so others need the memory, and reading them again is waste. */
+  void giveUp(long bytes) {
+    if (bytes > 0) {
+      room = Math.max(LEAST_CACHE_SHARE * cacheBytes, Math.min(room, (double) chosenBytes) - bytes);
     }
   }
 
@@ -99,13 +119,15 @@ final class WarmFiles implements Runnable {
           (before, _) -> new Recent(use.plus(before.use.pages()), round));
     }
     List<FileUse> chosen = new ArrayList<>();
-    long left = room;
+    room = Math.min(CACHE_SHARE * cacheBytes, room + REGAINED_SHARE * cacheBytes);
+    long left = (long) room;
     for (FileUse use : recent.values().stream().map(Recent::use).sorted(BUSIEST_FIRST).toList()) {
       if (use.bytes() <= Math.min(left, (long) (use.pages() * BYTES_A_READ))) {
         chosen.add(use);
         left -= use.bytes();
       }
     }
+    chosenBytes = (long) room - left;
     return chosen;
   }
 }

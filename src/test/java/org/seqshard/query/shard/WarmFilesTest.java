@@ -52,6 +52,23 @@ class WarmFilesTest {
   }
 
   @Test
+  void keepsLessForAWhileIfItsPagesDoNotStay() {
+    StoredFile run = run(100_000);
+    var sieves = new FileUse(run, Part.SIEVES, 3000);
+    var rests = new FileUse(run, Part.RESTS, 200);
+    var warm = new WarmFiles(2 * run.size(), () -> uses);
+    assertEquals(2, round(warm, sieves, rests).size());
+
+    warm.giveUp(run.size() / 4);
+
+    assertEquals(List.of(sieves.name()), round(warm, sieves, rests));
+    for (int i = 0; i < 60; i++) {
+      round(warm, sieves, rests);
+    }
+    assertEquals(2, round(warm, sieves, rests).size());
+  }
+
+  @Test
   void keepsAFileOnlyWhileItIsInSteadyUse() {
     var warm = new WarmFiles(Long.MAX_VALUE, () -> uses);
     var few = new FileUse(run(100_000), Part.ALL, 0.4);
