@@ -1,5 +1,6 @@
 package org.seqshard.cluster.net;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 
@@ -12,7 +13,13 @@ public final class Crowding {
   private static final long MEMORY_NANOS = 100 * Timing.MILLI;
   private static final int HOPS = 2;
 
+  public static final int CROWD = 40;
+
+  /** A new node's queue says that it is cold, and not that the cluster is full. */
+  static final int COLD_CALLS = 300;
+
   private final LongSupplier clock;
+  private final AtomicLong wideCalls = new AtomicLong();
 
   /** When it last had the news with so many hops left, or 0 for never. */
   private final AtomicLongArray heardNanos = new AtomicLongArray(HOPS + 1);
@@ -21,9 +28,15 @@ public final class Crowding {
     this.clock = nanoClock;
   }
 
-  /** This node is crowded now. */
-  public void note() {
-    hear(HOPS + 1);
+  public void wideCallEnded() {
+    wideCalls.incrementAndGet();
+  }
+
+  /** So many calls of wide steps are waiting for their first turn on this node now. */
+  public void noteWaiting(long calls) {
+    if (calls >= CROWD && wideCalls.get() >= COLD_CALLS) {
+      hear(HOPS + 1);
+    }
   }
 
   /** Takes what another node's {@link #tell} gave. */

@@ -44,9 +44,6 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   /** A request that has taken longer than this takes turns with others like it. */
   public static final long HEAVY_NANOS = 4_000_000;
 
-  /** With this many calls of wide steps waiting for their first turn, gateways start no more. */
-  public static final int CROWD = 40;
-
   /** A listing keeps its thread while its client stalls, so listings may take only a third. */
   private final Semaphore streams = new Semaphore(MAX_REQUESTS / 3);
 
@@ -198,9 +195,10 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     } finally {
       replies.worked(effort.spentNanos() / cores);
       longCalls.release(isLong.get() ? 1 : 0);
-      if (heavyLane.waitersBefore(Effort.HEAVY_RANK) >= CROWD) {
-        rumours.crowding().note();
+      if (request.getWide()) {
+        rumours.crowding().wideCallEnded();
       }
+      rumours.crowding().noteWaiting(heavyLane.waitersBefore(Effort.HEAVY_RANK));
     }
   }
 

@@ -38,6 +38,9 @@ public final class Admission {
 
   private static final int COSTLY_IN_CLUSTER = 48;
 
+  /** Or one slow query would have the next refused at any load. */
+  private static final int LEAST_COSTLY = 3;
+
   /** A node gets several times faster over its first queries. The index's few loops come first. */
   public static final int COLD_QUERIES = 3_000;
 
@@ -78,7 +81,8 @@ public final class Admission {
       LongSupplier asked,
       LongSupplier clock) {
     // A costly query keeps much of the cluster busy, so a few of them do so for all gateways.
-    IntSupplier costlyTaken = () -> Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt());
+    IntSupplier costlyTaken =
+        () -> Math.max(LEAST_COSTLY, Math.ceilDiv(COSTLY_IN_CLUSTER, nodes.getAsInt()));
     IntSupplier cold =
         () -> Math.min(COLD_QUERIES, Math.ceilDiv(COLD_QUERIES_IN_CLUSTER, nodes.getAsInt()));
     return List.of(

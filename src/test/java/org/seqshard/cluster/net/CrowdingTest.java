@@ -1,6 +1,7 @@
 package org.seqshard.cluster.net;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -12,9 +13,18 @@ class CrowdingTest {
   private final List<Crowding> nodes =
       Stream.generate(() -> new Crowding(() -> now)).limit(4).toList();
 
+  private static void crowd(Crowding node) {
+    for (int call = 0; call < Crowding.COLD_CALLS; call++) {
+      node.noteWaiting(Crowding.CROWD);
+      assertFalse(node.isCrowded(), "a cold node's queue is no news");
+      node.wideCallEnded();
+    }
+    node.noteWaiting(Crowding.CROWD);
+  }
+
   @Test
   void newsGoesTwoHops() {
-    nodes.getFirst().note();
+    crowd(nodes.getFirst());
     for (int node = 1; node < nodes.size(); node++) {
       nodes.get(node).hear(nodes.get(node - 1).tell());
     }
@@ -25,7 +35,7 @@ class CrowdingTest {
 
   @Test
   void nodesThatKeepTellingEachOtherDoNotKeepItAlive() {
-    nodes.getFirst().note();
+    crowd(nodes.getFirst());
     for (int round = 0; round < 50; round++) {
       nodes.forEach(from -> nodes.forEach(to -> to.hear(from.tell())));
       now += 10 * Timing.MILLI;

@@ -3,6 +3,7 @@ package org.seqshard.query.gateway;
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import org.seqshard.cluster.net.Crowding;
 import org.seqshard.query.shard.Conversation;
 import org.seqshard.query.shard.Replies;
 import org.seqshard.query.shard.ShardService;
@@ -37,10 +38,10 @@ final class SimulatedShard extends ShardGrpc.ShardImplBase {
     var reply = ShardReply.newBuilder();
     request.getRangesList().forEach(read -> reply.addRanges(read.getRange()));
     replies.worked((long) (nanos * machine.slowness()));
-    if (heavy.size() >= ShardService.CROWD
-        && heavy.stream().filter(rest -> !rest.replies.cancellation().isCancelled()).count()
-            >= ShardService.CROWD) {
-      machine.health().crowding().note();
+    Crowding crowding = machine.health().crowding();
+    if (heavy.size() >= Crowding.CROWD) {
+      crowding.noteWaiting(
+          heavy.stream().filter(rest -> !rest.replies.cancellation().isCancelled()).count());
     }
     replies.serve(end -> run(nanos, request.getWide(), replies, end), reply::build);
   }
@@ -62,6 +63,7 @@ final class SimulatedShard extends ShardGrpc.ShardImplBase {
       machine.compute(
           next.replies.cancellation().isCancelled() ? 0 : next.nanos,
           () -> {
+            machine.health().crowding().wideCallEnded();
             heavy.remove().end.run();
             takeTurn();
           });
