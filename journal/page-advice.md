@@ -39,7 +39,7 @@ So the seek is cheap, and its faults are not. The first choice had assumed that 
 | --- | --- |
 | the bucket table in the sieves' pages | a third fewer pages, but the table is small, and its pages are the ones that stay cached anyway |
 | seeds priced by their pages | at most a third fewer, by estimate; not built |
-| fewer ranges asked | the seeds' prefixes are unrelated, so only placement can do that |
+| fewer ranges asked | the seeds' prefixes are unrelated, so we left that to placement; but see [below](#on-400-machines) |
 | **a thread that loads and touches what queries read** | chosen |
 
 Every query now reads with the advice. Shards count about how many pages they read of each file, and `WarmFiles` keeps those with the most reads for their size, within 85% of the node's cache. A run of suffixes counts as two parts, since two fifths of it take nearly all the reads. The thread loads 120 kB at a time, through the mapping without advice, and does so again every 12 s. Larger steps would read ahead, and a thread that waits for a page holds up the collector.
@@ -55,3 +55,19 @@ Every query now reads with the advice. Shards count about how many pages they re
 Touching took 8 to 12 ms for each 200 MB, so 2 GB cost under 1% of a core.
 
 The first rule kept a file only where its faults would have cost more CPU than loading it. By arithmetic that left out the promoters' pointers at full size, of which a repeat reads some hundreds of pages, and repeats set the p99. The rule is now eight times as generous. Nodes on loopback declare no cache, and keep nothing warm. The gain on a node that is short of memory was not measured by itself.
+
+## On 400 machines
+
+The full size corrected two guesses.
+
+**The kept files did not always fit.** On a node that only served queries, the thread took 1% of the core. On one that also staged uploads, it and the kernel's reclaim took 19%: the template and the heap had taken the room, and each round read back what had just been pushed out. A round now samples one page of each step before it touches it. What has gone comes off the room, down to a quarter of the cache, and the room grows back by 3 MB a second. The least read parts go first. That was not timed by itself.
+
+**A seek in genes asked 40 to 53 ranges, not 23.** The genes' sections had 56 and 73 ranges, and the `variant` one four times the entries that we had assumed. Four seeds began with only two exact bases, and so spanned a sixteenth of the section each. The planner had priced a spanned range at 5 µs, where it is a call. In a section of over 16 ranges it is now priced as one:
+
+| a random array of 980 million entries, in 43 ranges | ranges asked | chance candidates | µs if cached |
+| --- | --- | --- | --- |
+| before | 20.1 | 0.9 | 510 to 530 |
+| **a range costs a call** | 14.5 | 1.5 | 500 to 770 |
+| five calls | 13.9 | 60 | 1,020 to 1,340 |
+
+The `variant` section's 24 seeds asked 18.5 of 39 ranges either way. Sixteen and 24 seeds are the least that these strides allow.
