@@ -80,7 +80,7 @@ With three warm nodes and the sender on four cores of a machine whose load was 9
 | the packer tests 32 letters with one branch | packing at best 0.57, then 0.74 | no |
 | the packer and `synth` turn eight letters into 16 bits and back by a table of 512 kB, and the coder loads each word of the template once | packing alone a fifth less, but reading and coding 1.24 to 1.46, then 1.12 to 1.90 | no |
 | the template's blocks are checked only if the sender's CRC fails | not measured | no: only readers that a query's damage test reaches may see unchecked bytes |
-| each copy checks the template's blocks as it reads them, in place of a pass beforehand | not measured; on a node that also served queries, the template did not stay in the cache, so each pass went to the disk | yes |
+| each copy checks the template's blocks as it reads them, in place of a pass beforehand | with the template cached, 1.02 and 1.06 without the pass, then 1.14 and 1.32. On a node that also served queries and was short of cache, the pass was 15% of staging; we have not measured that node since | yes, for such nodes |
 
 A sender spends about 0.7 s a Gb on making the text, 0.9 on packing it and 0.3 on coding it. The packer takes some 45 ns a line at best, and we found no scalar form that is clearly quicker. Sender and staging together are about a third of a load's CPU, so they cannot take 88 Mb a CPU second to 150 by themselves.
 

@@ -26,9 +26,11 @@ import org.seqshard.index.delta.TemplatePages;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.regions.TrackStager;
 import org.seqshard.index.spill.Spill;
+import org.seqshard.index.store.FileOutput;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.FileKind;
 
 /**
  * One thread's CPU seconds and the bytes of each step from a FASTA file to a builder's bins.
@@ -42,6 +44,7 @@ public final class StageCosts {
 
   private final LandmarkTable guide = new LandmarkTable();
   private final FileStore store;
+  private Template kept = Template.NONE;
   private long lapStart;
 
   private StageCosts(Path folder) {
@@ -71,6 +74,10 @@ public final class StageCosts {
       MemorySegment template = DeltaFasta.found(first, "first", words, own);
       lap("template", template.byteSize());
       var index = new TemplateIndex(Template.of(template));
+      try (FileOutput out = store.create(FileKind.TEMPLATE)) {
+        out.write(template);
+        kept = Template.in(store.open(out.finish()));
+      }
       lap("index", "");
       for (SampleInput sample : samples.subList(1, samples.size())) {
         System.out.printf("%n%s: ", sample.name());
@@ -97,8 +104,7 @@ public final class StageCosts {
       lap("read and code", related ? pieces.size() : "unrelated");
       if (related) {
         var sent = new ByteArrayInputStream(pieces.read().toArray(ValueLayout.JAVA_BYTE));
-        var source =
-            new GenomeStager.Source(GenomeStager.Form.PACKED, sent, "", Template.of(template));
+        var source = new GenomeStager.Source(GenomeStager.Form.PACKED, sent, "", kept);
         var staged = GenomeStager.stage(source, RADIUS, guide, store);
         lap(
             "stage",
