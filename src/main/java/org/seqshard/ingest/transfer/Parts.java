@@ -32,6 +32,9 @@ public final class Parts {
   /** Enough to hide round trips, and a few busy nodes, when many have little to give. */
   private static final int LANES = 12;
 
+  /** Each call keeps threads of the queries' own priority busy, at both of its ends. */
+  private static final int LANES_BESIDE_QUERIES = 3;
+
   private static final Duration SILENCE_AWAITED_FOR = Duration.ofSeconds(3);
 
   private final String self;
@@ -93,7 +96,7 @@ public final class Parts {
     List<Integer> order = new ArrayList<>(IntStream.range(0, wants.size()).boxed().toList());
     Collections.shuffle(order);
     Queue<Integer> waiting = new ConcurrentLinkedQueue<>(order);
-    int lanes = Math.min(LANES, wants.size());
+    int lanes = Math.min(Foreground.isBusy() ? LANES_BESIDE_QUERIES : LANES, wants.size());
     var pulled = new Pulled(wants, Stream.generate(() -> new Spill(scratch)).limit(lanes).toList());
     try {
       var _ = InParallel.sideBySide(pulled.lanes, lane -> drain(waiting, lane, pulled));
