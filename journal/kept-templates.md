@@ -23,7 +23,7 @@ We had rejected the last because it keeps a patient's text on twenty nodes. But 
 
 ## How it works
 
-A template *lasts* once a build has read an upload that copies from it, so that of a batch refused before its build still goes after ten minutes. It has a folder of its own, with the version of the last purge before it was first sent. A node that was down during a purge therefore deletes it on its return, and a restart without a purge keeps it. Nothing is synced, since a damaged template is found when it is opened and is sent again.
+A template *lasts* once a commit has used an upload that copies from it, so that of a refused batch still goes after ten minutes. At first a build's reading was enough, but a batch can be refused after that, and a purge with nothing to erase would then have left its text. It has a folder of its own, with the version of the last purge before it was first sent. A node that was down during a purge therefore deletes it on its return, and a restart without a purge keeps it. Nothing is synced, since a damaged template is found when it is opened and is sent again.
 
 On rereading we found a way past a purge: a node that had not yet heard of it could hand a template to a second holder that had, which stamped it as new. The stamp now travels with the upload.
 
@@ -53,6 +53,8 @@ At `6ffd9c3`, which lacked the last of those, 22 senders of 8 cores loaded 400 g
 | a sender has read its 400 genomes | | after 490 to 690 s |
 
 They were then bound by their CPU, at about 12 s a genome. The changes came together, so the run does not say what each gained.
+
+The hourly batch then ran once beside 1,000 censuses a second, at `a3bdfe1`, after a restart of all nodes. The sender fetched a kept template in 28 s, had uploaded its 200 genomes after 282 s, bound by its CPU, and was acknowledged after **427 s**, against a target of 900. One node was lost meanwhile, which held the last copies for 40 s. The p99 was 91 to 130 ms during the uploads, and 250 to 530 during the build. A node that staged genomes had no room in its cache for both the template and the queries' files.
 
 ## The time left
 

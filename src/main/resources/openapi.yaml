@@ -150,7 +150,7 @@ paths:
       requestBody: { $ref: "#/components/requestBodies/Upload" }
       responses:
         "200":
-          description: The node keeps it until no upload has needed it for ten minutes, or longer if a build has used it
+          description: The node keeps it until no upload has needed it for ten minutes, or longer if a commit has used it
           content:
             application/json:
               schema:

@@ -95,7 +95,8 @@ final class IngestService extends IngestGrpc.IngestImplBase {
     Calls.answer(
         reply,
         () -> {
-          list.getUploadsList().forEach(uploads::discard);
+          list.getUploadsList()
+              .forEach(list.getCommitted() ? uploads::discardCommitted : uploads::discard);
           return UploadList.getDefaultInstance();
         });
   }

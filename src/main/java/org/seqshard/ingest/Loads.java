@@ -192,7 +192,7 @@ public final class Loads implements AutoCloseable {
   public Outcome commit(Change change, Optional<Long> since) {
     ChangeRules.check(change);
     Outcome outcome = new Coordinator(change, since, catalog, batches, holders).run();
-    discard(change.uploads());
+    holders.discard(change.uploads().stream().map(Receipts::parse).toList(), true);
     return outcome;
   }
 
@@ -225,7 +225,7 @@ public final class Loads implements AutoCloseable {
   }
 
   public void discard(List<String> uploads) {
-    holders.discard(uploads.stream().map(Receipts::parse).toList());
+    holders.discard(uploads.stream().map(Receipts::parse).toList(), false);
   }
 
   /**

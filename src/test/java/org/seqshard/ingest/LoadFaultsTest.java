@@ -357,6 +357,22 @@ class LoadFaultsTest {
   }
 
   @Test
+  void templateLastsOnlyOnceItsBatchHasCommitted() {
+    var batch = new Change(coordinator.uploadCoded(COHORT.samples(0, 1)), false, null);
+    var keptDuringBuild = new CompletableFuture<Integer>();
+    onceBefore(
+        "MergeSuffixes",
+        () -> keptDuringBuild.complete(coordinator.loads.templates().kept().size()));
+
+    coordinator.loads.commit(batch, Optional.empty());
+
+    assertEquals(0, keptDuringBuild.join());
+    assertTrue(
+        Patience.await(
+            Duration.ofMinutes(1), () -> coordinator.loads.templates().kept().size() == 1));
+  }
+
+  @Test
   void templateGoesFromNodeToNodeUntilAPurge() {
     Node feeder = cluster.nodes.getLast();
     TemplateReceipt receipt =

@@ -72,7 +72,6 @@ public final class Uploads {
     for (Addition addition : request.getAdditionsList()) {
       StoredFile file = open(addition.getUpload());
       if (addition.getTrack().isEmpty()) {
-        templates.makeLast(addition.getUpload().getTemplate().getName());
         var genome = new StagedGenome(file);
         int key = DirectoryFiles.keyOf(addition.getSample());
         parts.add(genome.slice(low, high));
@@ -96,6 +95,14 @@ public final class Uploads {
       discard(upload);
       throw Receipts.lost(List.of(upload));
     }
+  }
+
+  /** Discards an upload that a commit has used, and keeps its template for later senders. */
+  public void discardCommitted(Upload upload) {
+    if (has(upload)) {
+      templates.makeLast(upload.getTemplate().getName());
+    }
+    discard(upload);
   }
 
   public void discard(Upload upload) {

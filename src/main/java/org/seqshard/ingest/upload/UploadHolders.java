@@ -43,11 +43,13 @@ public final class UploadHolders {
   }
 
   /** Does not wait long for a slow node. Those that are out of reach are left to expire. */
-  public void discard(List<Upload> uploads) {
+  public void discard(List<Upload> uploads, boolean committed) {
+    Question question =
+        (stub, list) -> stub.discardUploads(list.toBuilder().setCommitted(committed).build());
     Runnable inTurn =
         () -> {
-          var _ = ask(uploads, Upload::getNode, IngestBlockingStub::discardUploads);
-          var _ = ask(uploads, Upload::getSecondNode, IngestBlockingStub::discardUploads);
+          var _ = ask(uploads, Upload::getNode, question);
+          var _ = ask(uploads, Upload::getSecondNode, question);
         };
     Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(inTurn), DISCARD_AWAITED_FOR);
   }

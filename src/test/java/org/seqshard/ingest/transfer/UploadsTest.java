@@ -73,7 +73,7 @@ class UploadsTest {
   }
 
   @Test
-  void templateThatABuildUsedOutlivesTheProcessUntilAPurge(@TempDir Path scratch) {
+  void templateThatACommitUsedOutlivesTheProcessUntilAPurge(@TempDir Path scratch) {
     Templates first = uploads(scratch).templates();
     String built = addTemplate(first, 7, 3);
     String unused = addTemplate(first, 8, 3);
