@@ -53,6 +53,22 @@ A node has 3.0 GB of files and 2.4 GB of cache, and [one thread](page-advice.md)
 
 None of the three was timed by itself.
 
+### An hourly batch beside 1,000 censuses a second
+
+One run at `a3bdfe1`, in which a node was lost. The batch took 427 s, of which 145 came after its uploads.
+
+| step | seconds | p99 of each 10 s, ms |
+| --- | --- | --- |
+| the last uploads | | 99 to 114 |
+| bins | 50 | 250 to 280 |
+| suffixes | 25 | 520 to 560 at the worst |
+| copies: the promoters' new runs go to every node | 45 | 94 to 121 |
+| merges, from 10 s after the commit | over 120 | 240 to 670 |
+
+So the build is quick enough, and its tail is not. The suffix stage is the worst though it has the least data. Each of its 430 tasks asks some 700 pairs of nodes for a slice, and those calls run at the queries' own priority at both ends. Beside queries a task now makes three calls at a time, not twelve. That rests on reasoning alone, since the stage was not profiled. A shuffle in two steps would need a tenth of the calls, and was not built.
+
+On a merging node the merge itself was under 1% of the profile. The warming thread was 24%: with old and new text the node had 5.1 GB of files, and their pages did not stay.
+
 ### The hourly merge
 
 A batch of 200 was merged into the text of all 9,000 ten seconds after its commit. A block holds up to 16,384 samples, so all were decoded and written again. That was chosen when every file cost a count a look-up for each candidate. Counts now read excerpts that are decoded from all files, and a merge throws those away.

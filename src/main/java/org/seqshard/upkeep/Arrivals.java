@@ -31,8 +31,6 @@ final class Arrivals {
     CatalogState before = last;
     last = state;
     if (before != null && before.version() != state.version() && Foreground.isBusy()) {
-      // Or the first query of the version would list its samples, and others wait for that.
-      var _ = state.dataset();
       gained(before, state).forEach(file -> store.openScattered(file).loadAll());
     }
   }
