@@ -54,8 +54,12 @@ At `6ffd9c3`, which lacked the last of those, 22 senders of 8 cores loaded 400 g
 
 They were then bound by their CPU, at about 12 s a genome. The changes came together, so the run does not say what each gained.
 
-The hourly batch then ran once beside 1,000 censuses a second, at `a3bdfe1`, after a restart of all nodes. The sender fetched a kept template in 28 s, had uploaded its 200 genomes after 282 s, bound by its CPU, and was acknowledged after **427 s**, against a target of 900. One node was lost meanwhile, which held the last copies for 40 s. The p99 was 91 to 130 ms during the uploads, and 250 to 530 during the build. A node that staged genomes had no room in its cache for both the template and the queries' files.
+The hourly batch then ran once beside 1,000 censuses a second, at `a3bdfe1`, after a restart of all nodes. The sender fetched a kept template in 28 s, had uploaded its 200 genomes after 282 s, bound by its CPU, and was acknowledged after **427 s**, against a target of 900. Its last 40 s went on copies of the promoters' sections to every node. The p99 was 91 to 130 ms during the uploads, and 250 to 530 during the build. A node that staged genomes had no room in its cache for both the template and the queries' files.
 
 ## The time left
 
 The display used the last minute's pace, which swung with each burst: in one small run it began at 5 h 37 min for a load on course for about 8 minutes. It now shows nothing before 5% or a minute, ignores files that are read again, and takes the pace over the later half of the run. In one sender's log of the full load it predicted an end at 915 s at first, between 460 and 780 s up to the third minute, and from then on within 50 s of the true 560. It covers the reading of the input, and not the build.
+
+## A floor under overload
+
+Loads have 8 MB/s of each link and their threads' weight, which in overload is [3 to 5% of a core](load-protocol.md). A fixed share would have queries wait whenever a load thread is behind. Java cannot tell a thread that waits for the core from one that waits for a page, so slow disks would then delay queries at ordinary rates. We did not build it.

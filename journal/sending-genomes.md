@@ -25,7 +25,7 @@ The digest decides the design. It is one SHA-256 over all bases in order, stored
 1. **Whole genomes, two bits a base.** The old way, and still the way for unrelated genomes.
 2. **The sender cuts, and codes each bin against its family's text.** The fewest bytes and the least node CPU. But no node would ever see the whole genome, so the cluster would have to trust the digest, the flanks and the gaps. Not built.
 3. **One stored reference for the cluster.** A sender would download 750 MB, or keep patients' text on its disk, where a purge cannot reach. Twenty senders on an empty cluster would have to agree on it first. Not built.
-4. **Each sender's first genome is its *template*** (kept). Uploading it costs the link what downloading a reference would. Senders need no agreement, nothing is cached between runs, and a template lives only as long as the uploads that copy from it. "Reference" already names the single-machine oracle, hence the other word.
+4. **Each sender's first genome is its *template*** (kept). Uploading it costs the link what downloading a reference would. Senders need no agreement, and at first a template lived only as long as the uploads that copy from it. "Reference" already names the single-machine oracle, hence the other word.
 
 For the second hop we kept pulling. Pushing bins as they are cut would tie each upload to every range, and a staged genome is now only 25 MB.
 
