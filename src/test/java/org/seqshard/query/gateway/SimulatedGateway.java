@@ -106,8 +106,10 @@ public final class SimulatedGateway {
       Runnable then,
       Consumer<SeqshardException> failed) {
     var context = context(Gateway.MAX_FAN_OUT, new Cancellation(), account);
-    var work = ShardRequest.newBuilder().setScan(ScanWork.newBuilder().setCombine(true));
-    work.setRangeNanos(rangeNanos).setWide(ranges.size() == routes.size());
+    // With no work it is a roll call.
+    boolean counts = rangeNanos > 0;
+    var work = ShardRequest.newBuilder().setScan(ScanWork.newBuilder().setCombine(counts));
+    work.setRangeNanos(rangeNanos).setWide(counts && ranges.size() == routes.size());
     try {
       if (new RangeWork(work.build(), List.of()).meetsCrowd(machine)) {
         account.crowded();
