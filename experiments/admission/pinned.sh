@@ -14,7 +14,7 @@ bench() {
 # For each rate and outcome: how many a second, and their p99.
 summary() {
   tail -n +2 "$dir/log" | sort -t$'\t' -k4,4n | awk -F'\t' -v seconds="$1" '
-    { kind = $2 " " ($9 == "" ? "answered" : $9); wait[kind, ++count[kind]] = $4 }
+    { kind = $2 " " ($NF == "" ? "answered" : $NF); wait[kind, ++count[kind]] = $4 }
     END {
       for (kind in count)
         printf "%s %d/s p99 %d ms\n", kind, count[kind] / seconds, wait[kind, int(count[kind] * 0.99) + 1] / 1000
