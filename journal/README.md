@@ -46,6 +46,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [admission](admission.md) | which queries run, wait or are refused |
 | [census-cpu](census-cpu.md) | what a census costs on a one-core machine, by cause |
 | [overload](overload.md) | refusing by the shards' queues |
+| [wide-steps](wide-steps.md) | censuses on 400 nodes: what sets the p99, and three ways to collapse |
 | [reading-and-writing-files](reading-and-writing-files.md) | parsers and output formats |
 | [ambiguous-files](ambiguous-files.md) | files that were misread in silence |
 

@@ -102,7 +102,27 @@ The steps were not measured one by one there.
 
 Nodes on one machine keep two copies on three, so a third of the censuses still make a call, and gRPC, protobuf and wake-ups are 35% of the nodes. HTTP is 21%, the index 13%, plans 7% and SQL 6%. The client alone takes 250 to 380 µs, where the target allows 500 for all. The same code takes 0.77 ms on a busy core and 1.7 to 2.6 here, we think because 260 threads that each run four times a second find every cache cold.
 
-Both options are one run each, and **neither is on**. Inlining was barred because it [costs a fresh node its core](start-up.md), and huge pages can stall a node whose memory is full of cached files. Neither was tried on a one-core machine, where the tail matters more.
+Both options were one run each there. Inlining had been barred because it [costs a fresh node its core](start-up.md).
+
+## Inlining and huge pages
+
+**Both are now on.** The variants ran side by side on a crowded machine, one run each. The last column is `traffic.sh` with 1,064 genomes of 5 Mb, 45 to 60 s into its traffic. The others are four nodes pinned to a core each, with TLS and 9,000 genomes of 2 Mb, sent 500 censuses a second from their start.
+
+| | C2's CPU s a node, in all | p99 in the first three 10 s, ms | µs a census once compiled | answers a CPU second |
+| --- | --- | --- | --- | --- |
+| no huge pages | | | | 588 |
+| huge pages | 26 | 467, 39, 16 | 1,960 | 652 |
+| and inlining of buffers, messages and HTTP's helpers | 30 | 494, 49, 15 | 1,660 | 718 |
+| **and of all but Calcite, Ratis and the catalog** | 40 | 396, 115, 14 | 1,480 | 772 |
+
+In an earlier pinned run, huge pages saved 6 to 15% in each of four windows. The network thread gains most from inlining, a third, and at full size it is the largest. The price is real: on the 400 machines the compiler still took 27 to 45% of a core four minutes after a restart, when the rate first rose. Huge pages can stall a node whose memory is full of cached files; one node in the full load counted 28 such stalls.
+
+What remains is flat. With inlining barred, Netty, gRPC and their wake-ups were 42% of a pinned node, the index 18%, HTTP's socket and TLS 8% and SQL 4%. The client's 190 µs alone are over a third of what 2,000 answers a CPU second allow.
+
+| tried for a node that gets 2.5 to 5 censuses a second | result |
+| --- | --- |
+| C1 after 4 calls, not 128 | 1 ms less a census in the first minute, for 4 s more of compiling. Not kept. |
+| `AOTCompileEagerly`, with 45 s of rest before the traffic | C1 took 36 to 43 s of CPU, and in one run was still busy 40 s later. Not kept. |
 
 ## Not built
 

@@ -58,7 +58,7 @@ At nearly four times the peak, 73 to 85% of it is answered. The release's counts
 
 ## One user's scans
 
-Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries now rest while light ones on their node average over 10 ms. **Its gain has not been shown.**
+Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries were made to rest while light ones on their node averaged over 10 ms.
 
 | p99 of censuses beside 16 scans, ms | release | without rests | with |
 | --- | --- | --- | --- |
@@ -66,8 +66,8 @@ Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of 
 | a crowded machine, one run | | 76 | 85, and 40% fewer scans |
 | 36 one-core machines, one run | | | 99 |
 
-On the quiet machine the rests seem never to begin. They were kept because the one run on separate machines, where they do, had them and only just met 100 ms. Run that without them, and delete `HeavyShare` if it makes no difference. Scans themselves finish 30% fewer than in the release, with or without rests; we did not find out why.
+On the quiet machine the rests seem never to begin, and on the crowded one they did not help. **They were removed.** At full size light queries always average over 10 ms, so they would have held every heavy query to a quarter of a core. The run on separate machines was not repeated without them. Scans themselves finish 30% fewer than in the release, with or without rests; we did not find out why.
 
 ## On separate machines
 
-36 one-core machines answered 8,000 a second with a p99 of 392 ms. At 10,000 and more, over 4,000 connections from one machine, they answered 6,300 to 6,600 and refused the rest of what was sent, but censuses were seconds late. That run shows little: the client was saturated, and the nodes still counted as cold, which then lasted 10,000 queries. It is now 3,000.
+36 one-core machines answered 8,000 a second with a p99 of 392 ms. At 10,000 and more, over 4,000 connections from one machine, they answered 6,300 to 6,600 and refused the rest of what was sent, but censuses were seconds late. That run shows little: the client was saturated, and the nodes still counted as cold, which then lasted 10,000 queries. It is now 3,000, and fewer in a large cluster. On 400 machines the windows were not enough: see [wide steps](wide-steps.md#three-ways-to-collapse).

@@ -44,6 +44,8 @@ With a cache, the JVM waits 100 to 250 times as long before it profiles a method
 
 G1's pauses on one core were 3 to 35 ms through a load and an overload, so no other collector was tried.
 
+The rehearsal's cohort was at first too small to turn deep, so the code of large cohorts had no profile. It now has small ranges, turns deep at its second batch, and ends with local seeks of 800 repeats. That takes a quarter more CPU. Its gain was not measured alone.
+
 The cache costs three CPU minutes and 170 MB, for each build and each JDK. So a release archive makes it on first use, and a checkout, which is rebuilt at every edit, only for `node` or if asked. The JVM ignores it if a jar's date has changed, so the launcher gives the jars a fixed date.
 
 Its cache of machine code for adapters is turned off: a node started with it warned that it could not link one of them.
