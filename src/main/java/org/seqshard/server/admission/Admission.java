@@ -48,6 +48,7 @@ public final class Admission {
   private static final int COLD_QUERIES_IN_CLUSTER = 48_000;
 
   private final List<Lane> lanes;
+  private final HeavyShare heavyShare;
   private final IntSupplier nodes;
   private final LongSupplier clock;
   private final AtomicLong lastId = new AtomicLong();
@@ -65,13 +66,18 @@ public final class Admission {
    * CarrierThreads#areCrowded}.
    */
   public Admission(int cores, IntSupplier nodes, BooleanSupplier crowded, LongSupplier nanoClock) {
-    this(nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
+    this(cores, nodes, nanoClock, asked -> lanes(cores, nodes, crowded, asked, nanoClock));
   }
 
-  Admission(IntSupplier nodes, LongSupplier nanoClock, Function<LongSupplier, List<Lane>> lanes) {
+  Admission(
+      int cores,
+      IntSupplier nodes,
+      LongSupplier nanoClock,
+      Function<LongSupplier, List<Lane>> lanes) {
     this.nodes = nodes;
     this.clock = nanoClock;
     this.lanes = lanes.apply(lastId::get);
+    this.heavyShare = new HeavyShare(cores, nanoClock.getAsLong());
   }
 
   private static List<Lane> lanes(
@@ -141,6 +147,10 @@ public final class Admission {
       case COSTLY -> lanes.get(1);
       case HEAVY -> lanes.getLast();
     };
+  }
+
+  HeavyShare heavyShare() {
+    return heavyShare;
   }
 
   long nanos() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.query.gateway.Account;
@@ -27,6 +28,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   private volatile Weight weight = Weight.LIGHT;
   private double chargedNanos;
   private long queuedNanos;
+  private long restedNanos;
   private int stretches;
 
   LaneTicket(long id, String user, Cancellation cancellation, Admission admission) {
@@ -35,6 +37,7 @@ public final class LaneTicket implements Account, AutoCloseable {
     this.cancellation = cancellation;
     this.admission = admission;
     this.startNanos = admission.nanos();
+    this.restedNanos = startNanos;
     this.place = admission.lane(weight).ask(user);
     cancellation.afterEachStretch(STRETCH_CHECKS, this::takeTurns);
   }
@@ -48,6 +51,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   public void charge(double cpuNanos) {
     bill(cpuNanos);
     await();
+    giveWay();
   }
 
   /** Like {@link #charge}, but leaves the waiting for {@link #place} to the caller. */
@@ -77,7 +81,15 @@ public final class LaneTicket implements Account, AutoCloseable {
     if (++stretches > LIGHT_STRETCHES) {
       becomeHeavy();
     }
+    giveWay();
     Thread.yield();
+  }
+
+  private void giveWay() {
+    if (weight == Weight.HEAVY) {
+      LockSupport.parkNanos(admission.heavyShare().restNanos(restedNanos, admission.nanos()));
+      restedNanos = admission.nanos();
+    }
   }
 
   /** Gives up its place and waits for a heavy one, unless the query has one. */
@@ -148,6 +160,10 @@ public final class LaneTicket implements Account, AutoCloseable {
   @Override
   public synchronized void close() {
     admission.forget(id);
+    if (weight == Weight.LIGHT && place.given.getNow(false)) {
+      long now = admission.nanos();
+      admission.heavyShare().lightEnded(now - startNanos, now);
+    }
     place.leave(queuedNanos);
   }
 }

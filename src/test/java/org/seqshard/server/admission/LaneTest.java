@@ -157,7 +157,7 @@ class LaneTest {
   @Test
   void cancelledRequestLeavesTheQueueAndTakesNoPlace() {
     var lane = lane(1, 1, 3);
-    var admission = new Admission(() -> 1, () -> now, _ -> List.of(lane));
+    var admission = new Admission(1, () -> 1, () -> now, _ -> List.of(lane));
     var first = admission.admit("first", new Cancellation());
     var cancellation = new Cancellation();
     cancellation.cancel(ErrorCode.CANCELLED, "Gone.");
@@ -200,9 +200,25 @@ class LaneTest {
   }
 
   @Test
+  void heavyQueriesShareAQuarterOfACoreOnlyWhileLightOnesAreSlow() {
+    var share = new HeavyShare(1, now);
+    share.lightEnded(2 * MILLI, now);
+    assertEquals(0, share.restNanos(now - 10 * MILLI, now));
+
+    share.lightEnded(200 * MILLI, now);
+    long began = now;
+    now += 10 * MILLI;
+    assertEquals(30 * MILLI, share.restNanos(began, now));
+    assertEquals(70 * MILLI, share.restNanos(began, now), "a second query waits behind it");
+
+    now += 2 * SECOND;
+    assertEquals(0, share.restNanos(began, now));
+  }
+
+  @Test
   void heavyQueriesLeaveTheLightLaneFree() {
     var lanes = Stream.generate(() -> lane(1, 1, 0)).limit(3).toList();
-    var admission = new Admission(() -> 1, () -> now, _ -> lanes);
+    var admission = new Admission(1, () -> 1, () -> now, _ -> lanes);
     try (var heavy = admission.admit("ann", new Cancellation())) {
       heavy.becomeHeavy();
       try (var second = admission.admit("ann", new Cancellation())) {
