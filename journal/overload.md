@@ -58,7 +58,7 @@ At nearly four times the peak, 73 to 85% of it is answered. The release's counts
 
 ## One user's scans
 
-Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries were made to rest while light ones on their node averaged over 10 ms.
+Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries now rest while light ones on their node average over 10 ms.
 
 | p99 of censuses beside 16 scans, ms | release | without rests | with |
 | --- | --- | --- | --- |
@@ -66,7 +66,14 @@ Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of 
 | a crowded machine, one run | | 76 | 85, and 40% fewer scans |
 | 36 one-core machines, one run | | | 99 |
 
-On the quiet machine the rests seem never to begin, and on the crowded one they did not help. **They were removed.** At full size light queries always average over 10 ms, so they would have held every heavy query to a quarter of a core. The run on separate machines was not repeated without them. Scans themselves finish 30% fewer than in the release, with or without rests; we did not find out why.
+On the quiet machine the rests seem never to begin, and the crowded one showed no gain, so we removed them (`1ae0f75`). **That was wrong, and they are back.** Two separate runs on a crowded machine differ by more than the effect. So a trial build switched the rests on and off every 3 s within one run of 60 s, beside 16 scans:
+
+| 8,100 censuses each | p50 | p90 | p99, ms | refused |
+| --- | --- | --- | --- | --- |
+| first run: with, without | 8, 13 | 36, 49 | 104, 154 | 27, 27 |
+| second run | 6, 8 | 30, 42 | 72, 246 | 0, 18 |
+
+The runs on 400 machines had no rests. There light queries always average over 10 ms, so a gateway under traffic gives its heavy ones a quarter of its core. Scans themselves finish 30% fewer than in the release, with or without rests; we did not find out why.
 
 ## On separate machines
 
