@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -27,11 +28,12 @@ record Comparison(Client client, List<SampleInput> samples, @Nullable String ver
     List<SampleInput> some = new ArrayList<>(samples);
     Collections.shuffle(some, random);
     var questions = new DrawnQuestions(some.stream().limit(SAMPLES_TO_DRAW_FROM).toList(), random);
+    Iterator<String> repeats = questions.repeats(some.getFirst().tags()).iterator();
     int differences = 0;
     int withRows = 0;
     try (var reference = new ReferenceText(samples)) {
       for (int i = 0; i < queries; i++) {
-        String sql = questions.next();
+        String sql = i % 3 == 2 ? repeats.next() : questions.next();
         Multiset<String> expected = lines(() -> reference.tsv(sql));
         withRows += expected.size() > 1 ? 1 : 0;
         for (String search : Questions.SEARCHES) {

@@ -30,6 +30,9 @@ final class Run {
   @Option(names = "--rough", description = "Use dense variants and repeats, and drawn queries.")
   boolean rough;
 
+  @Option(names = "--repeats", description = "With --rough, add so many censuses of repeats.")
+  int repeats;
+
   @Option(names = "--lulls", description = "Make no change for 25 s in 100, so that cells form.")
   boolean lulls;
 
@@ -48,7 +51,7 @@ final class Run {
     var run =
         new Event.Began(Instant.now().toString(), seed, bases, rough, KEPT_VERSIONS, faultsKnown);
     try (var recorder = new Recorder(file);
-        var workload = new Workload(target, recorder, run, dir.resolve("sent"))) {
+        var workload = new Workload(target, recorder, run, repeats, dir.resolve("sent"))) {
       recorder.add(run);
       workload.start(lulls);
       System.err.printf("Seed %d. Faults for %d s from now.%n", seed, seconds);

@@ -20,6 +20,7 @@ final class Damage {
   private static final int REACH_BYTES = 1 << 16;
 
   private static final int FLIPS_A_FILE = 4;
+  private static final int TEMPLATE_FILES = 4;
 
   private interface Harm {
     /** Returns what was done. */
@@ -36,6 +37,7 @@ final class Damage {
   /** Flips a few bits in some stored files, and leaves their sizes and times as they were. */
   static void flipSilently(Machine machine, int files, RandomGenerator random) {
     harm(machine, "files", files, random, Damage::flip);
+    harm(machine, "templates", TEMPLATE_FILES, random, Damage::flip);
   }
 
   private static void harm(
@@ -61,6 +63,8 @@ final class Damage {
       for (Path child : children) {
         list(child).forEach(found);
       }
+    } catch (NoSuchFileException _) {
+      return Stream.empty();
     }
     return found.build();
   }

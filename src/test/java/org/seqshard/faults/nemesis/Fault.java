@@ -110,6 +110,7 @@ public enum Fault {
       }
       case DAMAGE_FILES -> {
         Damage.inflict(victim, "files", 12, scene.random());
+        Damage.inflict(victim, "templates", 2, scene.random());
         scene.lingerUpTo(4);
       }
       case FLIP_BITS -> {

@@ -1,5 +1,8 @@
 package org.seqshard.faults.workload;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +24,9 @@ import org.seqshard.formats.text.Lines;
 public final class DrawnQuestions {
   private static final String COLUMNS = "sample, chrom, chrom_start, strand, mismatches, sequence";
   private static final List<String> AMBIGUOUS = List.of("RWMDHVN", "YSMBHVN", "RSKBDVN", "YWKBDHN");
+  private static final int REPEAT_LETTERS = 24;
+  private static final int COUNTED_BASES = 1 << 20;
+  private static final int COMMONEST = 600;
 
   private final SplittableRandom random;
   private final List<String> texts = new ArrayList<>();
@@ -80,6 +86,33 @@ public final class DrawnQuestions {
           "SELECT sample, count(*) AS hits FROM matches WHERE %s AND inside(locus, '%s') GROUP BY sample"
               .formatted(search(""), track);
     };
+  }
+
+  /** Censuses of the commonest text. They overlap, so each finds what the others left cached. */
+  public Stream<String> repeats(List<String> tags) {
+    Multiset<String> counts = HashMultiset.create();
+    String text = texts.getFirst();
+    for (int at = 0; at + REPEAT_LETTERS <= Math.min(text.length(), COUNTED_BASES); at++) {
+      counts.add(text.substring(at, at + REPEAT_LETTERS));
+    }
+    List<String> commonest =
+        Multisets.copyHighestCountFirst(counts).elementSet().stream()
+            .filter(word -> word.matches("[ACGT]*"))
+            .limit(COMMONEST)
+            .toList();
+    return Stream.generate(() -> repeatCensus(pick(commonest), tags));
+  }
+
+  private String repeatCensus(String word, List<String> tags) {
+    var motif = new StringBuilder(word);
+    motif.setCharAt(random.nextInt(word.length()), "ACGT".charAt(random.nextInt(4)));
+    return ("SELECT sample, count(*) AS hits FROM matches WHERE motif = '%s'"
+            + " AND mismatches <= %d%s%s GROUP BY sample")
+        .formatted(
+            motif,
+            random.nextInt(1, 4),
+            coin() ? "" : " AND " + trackTest(),
+            tags.isEmpty() || coin() ? "" : " AND tagged(sample, '%s')".formatted(pick(tags)));
   }
 
   private String search(String table) {

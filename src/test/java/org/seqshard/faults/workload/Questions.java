@@ -25,7 +25,7 @@ public record Questions(List<String> light, List<String> heavy) {
   private static final String LISTING =
       "SELECT sample, chrom, chrom_start, strand, mismatches, sequence FROM matches WHERE ";
 
-  static Questions draw(Genomes genomes, SplittableRandom random) {
+  static Questions draw(Genomes genomes, int repeats, SplittableRandom random) {
     var motifs = new Motifs(genomes.related(), 1);
     List<String> light = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
@@ -70,6 +70,7 @@ public record Questions(List<String> light, List<String> heavy) {
       var drawn =
           new DrawnQuestions(IntStream.range(0, 4).mapToObj(rough::sample).toList(), random);
       Stream.generate(drawn::next).limit(DRAWN).forEach(light::add);
+      drawn.repeats(List.of("treated")).limit(repeats).forEach(light::add);
     }
     return new Questions(light, List.of(LISTING + near("ACT", 0)));
   }

@@ -54,13 +54,13 @@ public final class Workload implements AutoCloseable {
   private volatile boolean stopped;
   private volatile boolean resting;
 
-  public Workload(Target target, Recorder recorder, Event.Began run, Path notes) {
+  public Workload(Target target, Recorder recorder, Event.Began run, int repeats, Path notes) {
     this.target = target;
     Client client = target.admin();
     session = new Session(client, recorder, new Genomes(run), new LongAccumulator(Math::max, 0));
     inspector = new Inspector(client, recorder);
     random = new SplittableRandom(run.seed());
-    questions = Questions.draw(session.genomes(), random);
+    questions = Questions.draw(session.genomes(), repeats, random);
     writer = new Writer(session, SentSamples.in(notes, Progress.SILENT));
     if (inspector.status(client.nodes().getFirst()).version() != 0) {
       throw new IllegalStateException("The harness purges, so it needs a new, empty cluster.");
