@@ -1,5 +1,7 @@
 package org.seqshard.ingest.transfer;
 
+import com.google.common.base.Preconditions;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +77,9 @@ public final class Templates {
   /** Nothing here is synced. A damaged template shows when it is opened. */
   private void recover(Path own) {
     try {
-      long purged = Longs.fromByteArray(Files.readAllBytes(own.resolve(NOTE)));
+      byte[] note = Files.readAllBytes(own.resolve(NOTE));
+      long purged = Longs.fromByteArray(note);
+      Preconditions.checkArgument(Arrays.equals(note, noteOf(purged)), "damaged note");
       var store = FileStore.scratch(own);
       String name = store.names().get(0);
       Path path = store.path(name);
@@ -89,6 +94,11 @@ public final class Templates {
     } catch (IOException | IllegalArgumentException | IndexOutOfBoundsException _) {
       Workspace.delete(own);
     }
+  }
+
+  /** With its complement, since a version that damage has raised would outlive every purge. */
+  private static byte[] noteOf(long purged) {
+    return Bytes.concat(Longs.toByteArray(purged), Longs.toByteArray(~purged));
   }
 
   public static FileRef fileOf(String name, long bytes) {
@@ -137,7 +147,7 @@ public final class Templates {
       found.lasts = true;
       try {
         Files.write(
-            found.workspace.store().folder().resolve(NOTE), Longs.toByteArray(found.purged));
+            found.workspace.store().folder().resolve(NOTE), noteOf(found.purged));
       } catch (IOException _) {
         // It ends with this process then, and some sender sends it again.
       }

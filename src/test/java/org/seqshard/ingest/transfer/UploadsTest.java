@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.api.KeptTemplate;
+import org.seqshard.index.store.BitRot;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -88,6 +90,17 @@ class UploadsTest {
     assertFalse(restarted.templates().hold(unused));
     assertEquals(List.of(), restarted.templates().lasting(4));
     restarted.followPurge(4);
+    assertEquals(0, first.folder().toFile().list().length);
+  }
+
+  @Test
+  void templateWithADamagedNoteDoesNotOutliveAPurge(@TempDir Path scratch) throws IOException {
+    Templates first = uploads(scratch).templates();
+    first.makeLast(addTemplate(first, 7, 3));
+    BitRot.flip(first.folder().toFile().listFiles()[0].toPath().resolve("purged"), 20);
+
+    uploads(scratch).followPurge(4);
+
     assertEquals(0, first.folder().toFile().list().length);
   }
 
