@@ -146,8 +146,7 @@ public final class Templates {
     if (found != null && !found.lasts) {
       found.lasts = true;
       try {
-        Files.write(
-            found.workspace.store().folder().resolve(NOTE), noteOf(found.purged));
+        Files.write(found.workspace.store().folder().resolve(NOTE), noteOf(found.purged));
       } catch (IOException _) {
         // It ends with this process then, and some sender sends it again.
       }
