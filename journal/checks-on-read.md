@@ -27,6 +27,8 @@ Now every 256 bytes of a body have a CRC-32C, and a request checks what it reads
 
 Checksums lie in a table after the body, so that offsets stay plain. Each is combined with its block's number, so a write that lands in the wrong place fails too.
 
+Pages that are wanted together now share one CRC, which saves little: [excerpts](excerpts.md#the-wrong-guess-that-it-waited-for-memory).
+
 Suffix runs are the exception. A seek reads hundreds of scattered cache lines, so each line carries its own hash of 32 bits. The first such hash multiplied each word and rotated the sum. It caught every single flip, but missed 29,681 of 392 million pairs of flips in a line, because a product's top bits depend on little. Mixing in the product's high half missed none.
 
 ## What was not built

@@ -164,6 +164,8 @@ now dropped in the sieve unless a substitution lies under them.
 
 ## What was missed
 
+[Excerpts](excerpts.md) took up from here.
+
 The whole stand-in, on four nodes of a quiet 32-core machine at 17bd39a, by `bench costs`, with the answers checked:
 
 | | Target | Reached | 0.1.0 |

@@ -74,4 +74,4 @@ Dense real annotation triples its marks, but they are 3% of those sets' bin rang
 
 ## Not built
 
-A copy of each track's cells on the heap would save opening a family, which is a fifth of the bin step in promoters with six files. Merges to one or two files remove most of that. `near` at a distance is still tested by position unless the hit touches a region.
+A copy of each track's cells on the heap came later, with [excerpts](excerpts.md#what-it-gained). `near` at a distance is still tested by position unless the hit touches a region.

@@ -11,7 +11,7 @@ record Stretch(int sample, BinRegions regions, int first, int last, int shift, U
     OWNED,
     /** It owns none here, but another bin with other borders may. */
     FLANK,
-    /** The starts are in inserted letters, whose matches are always tested by position. */
+    /** The starts are in inserted letters, which have no marks of their own. */
     INSERTED
   }
 
