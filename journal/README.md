@@ -21,6 +21,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [marks](marks.md) | region tests without positions |
 | [exact-marks](exact-marks.md) | tracks that differ in every sample |
 | [counting](counting.md) | from candidates to counts and rows |
+| [excerpts](excerpts.md) | counting repeats from decoded text on the heap, and why cheaper reads were not enough |
 | [checks-on-read](checks-on-read.md) | noticing damage to a mapped file |
 
 ## Regions
