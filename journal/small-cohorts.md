@@ -44,6 +44,8 @@ An exact 10-mer spent over two fifths of its time opening families for near miss
 
 A 12-mer with a mismatch still costs twice what it did. It reads 631 keys where the release read 37, and the seek is 57% of it whichever way it goes. Only entries for substitutions would end that.
 
+On a quiet machine the release then took two to six times as long as the deep index for all of these, in three runs of each in turn: 95 to 111 ms for the 6-mer, and 4.9 to 8.1 for the 12-mer with a mismatch. We do not claim that. Its figures were well above those of the crowded machine, and we had not checked that its merges and its compiler had finished.
+
 ## Batches, listings and joins of 64 genomes
 
 The index was not the cause. Once the compiler had finished, the two builds were close:
@@ -72,9 +74,11 @@ Idle nodes also cost more: three took 0.19 to 0.22 of a core just after queries,
 
 We had taken the pair counter's time for mispredicted loops. Neither cure helped.
 
+The last quiet runs gave 0.72 of the release's CPU for motifs, where it had been 1.30; 0.99 for listing, from 1.16; and 0.89 of its rate for the join, from 0.73. Little of that can be the line above. The JVM's options had changed in between, with huge pages and more inlining of the calls, and so had the settling; the parts were not timed apart. On the crowded machine, 40 minutes earlier, one run of each had given 1.26, 1.05 and 0.64.
+
 ### Why the targets stay out of reach
 
-- **Motifs.** The seek is 45%, and flat: its largest part, the sweep's comparisons, is 15%. Rows, TSV and sockets are 35%. So 0.7 of the release needs a seek of about half the cost, which means stride 2 and two thirds more bytes.
+- **Motifs.** The seek is 45%, and flat: its largest part, the sweep's comparisons, is 15%. Rows, TSV and sockets are 35%. So 0.7 of the release, with both fully warm, needs a seek of about half the cost, which means stride 2 and two thirds more bytes.
 - **Listing.** A row is some 50 bytes of TSV. Formatting it and writing it to the socket take about 60 ns on the gateway, and the client must still read it. That leaves next to nothing of 100 ns for finding it.
 - **The join.** The index alone does 33 to 50 million intervals a second, which is the target. A query of 6 to 9 ms then adds its threads, calls and SQL.
 
