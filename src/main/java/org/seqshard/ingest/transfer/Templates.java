@@ -30,7 +30,7 @@ import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PartsRequest;
 
 /**
- * The templates that senders have given this node, by the names of their files. One that a build
+ * The templates that senders have given this node, by the names of their files. One that a commit
  * has used <i>lasts</i>: it outlives its load and this process, for later senders. Thread-safe.
  */
 public final class Templates {
@@ -140,7 +140,7 @@ public final class Templates {
     return found != null;
   }
 
-  /** Notes that a build reads an upload that copies from this template. */
+  /** Notes that a commit has used an upload that copies from this template. */
   void makeLast(String name) {
     Kept found = kept.get(name);
     if (found != null && !found.lasts) {
