@@ -90,3 +90,7 @@ The generator used to make the first sample's text just to learn its length, and
 Over TLS it takes 230 µs a census, of which system calls are a quarter, and no method over 4%. The 23 selections of tags average 11.4% of the samples, so an answer over 9,000 has 9 kB, and a link of 47 MB/s carries about 4,800 a second on one or two cores.
 
 A fixed number of connections caps the offered rate at that number over the mean wait: 4,000 connections offer 60,000 a second only below 67 ms. Opening more as they run out would add handshakes to the overload, so the log records each request's wait for a connection, and an overload is run with ten times as many. The first table of rates divided by the planned seconds, which credits a generator that ends 5 s late with up to half as much again. It now divides by the time over which the requests were really sent.
+
+### On the 400 machines
+
+Checking two runs, 267,081 counts of 12 samples, took 77 s on six cores. The correction for idle nodes is too coarse there: with their metrics being read they kept 28 cores busy, which is more than the cheapest questions took in all. So only a row whose `cpu_ms` is far above its `idle_ms` says what a question costs.
