@@ -117,6 +117,8 @@ Both options were one run each there. Inlining had been barred because it [costs
 
 In an earlier pinned run, huge pages saved 6 to 15% in each of four windows. The network thread gains most from inlining, a third, and at full size it is the largest. The price is real: on the 400 machines the compiler still took 27 to 45% of a core four minutes after a restart, when the rate first rose. Huge pages can stall a node whose memory is full of cached files; one node in the full load counted 28 such stalls.
 
+Side by side with 0.1.0 on a very crowded machine, `traffic.sh` at `e97d52f` gave 676 and 739 answers a CPU second, against 484 and 532. That is 1.4 times the release, and a third of the target.
+
 What remains is flat. With inlining barred, Netty, gRPC and their wake-ups were 42% of a pinned node, the index 18%, HTTP's socket and TLS 8% and SQL 4%. The client's 190 µs alone are over a third of what 2,000 answers a CPU second allow.
 
 | tried for a node that gets 2.5 to 5 censuses a second | result |
