@@ -56,6 +56,8 @@ Answers fall because a refusal costs about 130 µs there, and a census 400. In a
 
 At nearly four times the peak, 73 to 85% of it is answered. The release's counts include what it answered late, after the step had ended. At 7,000 we answered fewer than it did. The window's floor was then four places a core, which may have left a core idle while queries waited for other nodes. It is now eight; that was not measured again.
 
+With inlining and huge pages (`ba6d484`), the same nodes answer 7,335 to 9,000 of 9,000 a second, and the release 4,814 to 5,667. At 21,000 they answered 2,477, 3,037 and 5,906, which is 28 to 72% of each run's best, and **less than before in two runs**. The release also fell, to 2,221 to 2,785, so the new generator probably delivers more of the flood. We did not profile it.
+
 ## One user's scans
 
 Sixteen `avg(score)` scans on four pinned nodes of a crowded machine made 58 of another user's 3,000 censuses get 429. So heavy queries now rest while light ones on their node average over 10 ms.
