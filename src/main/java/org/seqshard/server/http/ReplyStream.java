@@ -30,6 +30,7 @@ final class ReplyStream extends OutputStream {
   private @Nullable OutputStream chunks;
   private boolean started;
   private boolean writing;
+  private boolean interrupted;
   private long writingSinceNanos;
 
   private interface Write {
@@ -105,6 +106,11 @@ final class ReplyStream extends OutputStream {
   }
 
   private synchronized void setWriting(boolean now) {
+    if (interrupted) {
+      // The write may have ended by itself, and Helidon would fail the connection's next request.
+      var _ = Thread.interrupted();
+      interrupted = false;
+    }
     writing = now;
     writingSinceNanos = System.nanoTime();
   }
@@ -116,6 +122,7 @@ final class ReplyStream extends OutputStream {
   /** An interrupt closes the socket, which is the only way out of a write that nobody reads. */
   synchronized void breakBlockedWrite() {
     if (writing) {
+      interrupted = true;
       writer.interrupt();
     }
   }
