@@ -76,3 +76,11 @@ A query is also charged 0.6 ms for each call now. By its work alone, a census in
 ## Nodes that join
 
 When 100 cold nodes join the 400 simulated ones, no census fails, but the p99 of the next 10 s is 580 to 830 ms (three seeds). It was 60 with fast, private cores and no merge tree; we did not find which of the changes accounts for that. A first try had 36 to 52 refusals, so a node tells of no crowding during its first 300 wide calls. Most of those refusals later proved to be the simulation's own: it had sent the new nodes' roll calls as counts.
+
+## On the machines, afterwards
+
+`cea6043` did not collapse: of 10,000 censuses a second it answered 9,460. That is one run, and it showed what is left.
+
+- **One sick machine stops repeats for all.** With one node five times slower than the rest, a tenth of the repeats were refused at 2,000 a second and half at 5,500, while nodes were 45% idle. We think that this node told of crowding. The news should come only when all replicas of a range are crowded, and a single crowded node should just be avoided. That was not built.
+- About one census a second, mostly repeats, ran into its deadline at every rate. They seem to have waited for that node; why no hedge went round it is not known.
+- From 7,500 a second, the three replicas of the most popular motif kept it waiting for over 1 s.
