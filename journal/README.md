@@ -80,6 +80,7 @@ One entry for each design decision: the problem, the options tried and their num
 | [baseline](baseline.md) | commits compared, from the first census on, and what small cohorts lost |
 | [scale](scale.md) | the bottlenecks on the way to 9,000 genomes |
 | [human-size](human-size.md) | what broke at 3 Gb on 100 machines and more |
+| [full-size](full-size.md) | 9,000 genomes on 400 machines: the load, a collapse, and a heap that hid the cache |
 | [synthetic-cohort](synthetic-cohort.md) | the stand-in genomes |
 | [load-generator](load-generator.md) | how traffic is sent and timed |
 | [fault-findings](fault-findings.md) | what the fault harness found |

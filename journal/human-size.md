@@ -63,7 +63,7 @@ Nodes were 72% idle, but had 200 to 600 major page faults a second: each held 2.
 
 ## The second run, at `e384cf2`
 
-Between the runs the tiler and the marks were bounded in satellites, nodes passed templates to each other, a core got four bin ranges in place of two, idle nodes took over long tasks, and copies were made to end. These came together, so the run does not say what each gained; their own entries have smaller trials. It also had 125 machines, and nine senders of 100 genomes. [Scaling](../docs/scaling.md) has its figures.
+Between the runs the tiler and the marks were bounded in satellites, nodes passed templates to each other, a core got four bin ranges in place of two, idle nodes took over long tasks, and copies were made to end. These came together, so the run does not say what each gained; their own entries have smaller trials. It also had 125 machines, and nine senders of 100 genomes. At 1,000 censuses a second its p99 was 193 ms between faults, and 240, 591, 151, 178, 104 and 103 after them. None of 240,000 failed, and 91,508 counts were right. It peaked at 4,000 a second, and one copy took 83 GB.
 
 | | first run | second |
 | --- | --- | --- |
@@ -75,7 +75,7 @@ Between the runs the tiler and the marks were bounded in satellites, nodes passe
 
 A genome now costs some 14 s of a node to stage and 16 to build, so 400 cores need 11 minutes for 9,000, before merges and the first build. That is arithmetic, not a measurement: no load of more than two builds has run at this size.
 
-## What stands between this and the full size
+## What stood between this and the [full size](full-size.md)
 
 1. **A template under traffic.** The hourly sender made no progress from 1:00 to 3:50. Its first four copies go at 8 MB/s, and once one had arrived, 28 of its 32 streams queued on the few nodes that had it, whose links then also had to pass the template on. Every load sends its own, though the cluster already stores that text. Letting templates pass at full speed would lift the p99; coding against a template that nodes keep between loads would avoid the transfer.
 2. **Memory.** A node had half as many bytes of files again as it could cache, and the full size will be much the same. Single-copy censuses in genes, which call some 30 nodes, had a p99 of 300 ms against 120 in promoters.

@@ -195,7 +195,7 @@ A fifth model read what had changed since 0.1.0 in the JVM's options, thread pri
 | finding | evidence | what was done |
 | --- | --- | --- |
 | A carrier of virtual threads takes the priority of the thread that makes the pool grow, and keeps it. A merge that wakes a virtual thread can so leave a carrier at nice 5 to run queries. | shown: 1 of some 450 carriers on 28 running nodes; 14 of 16 in a small program that forces it | A node starts all 16 first, which takes 130 to 180 ms of one core. The same program then has none. The pool shrinks only after 30 s without any work. |
-| `InitiatingHeapOccupancyPercent` is only G1's first guess. Once it has samples, a load's allocation can bring its threshold to 0, and it marks back to back. | shown on two nodes. With `-G1UseAdaptiveIHOP` four nodes had 3 cycles each in a load of 500 × 50 Mb, and four without it 3, 4, 5 and 11. | Nothing: CPU time was 586 s against 597, which is within the noise. A first look at a sample of the log had missed the 0. |
+| `InitiatingHeapOccupancyPercent` is only G1's first guess. Once it has samples, a load's allocation can bring its threshold to 0, and it marks back to back. | shown on two nodes. With `-G1UseAdaptiveIHOP` four nodes had 3 cycles each in a load of 500 × 50 Mb, and four without it 3, 4, 5 and 11. | The threshold is now fixed, though CPU time was 586 s against 597, which is within the noise. A first look at a sample of the log had missed the 0. |
 | With the usual `defrag=madvise`, the first touch of a huge page reclaims and compacts memory in the thread that touches it. A node's memory is full of cached files, and G1 gives heap back and takes it again. | The heap went from 512 MB to as much as 752 and back, three times in 27 s. A node in the full-size load had 28 such stalls in its first quarter of an hour. | Nothing. `MaxHeapFreeRatio=100` should end them, at up to 500 MB of cache, and was not tried. |
 | `UseTransparentHugePages` exists on Linux alone, and another system's JVM refuses to start with it. | read | Nothing, as the manual asks for Linux. |
 

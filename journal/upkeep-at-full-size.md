@@ -2,7 +2,7 @@
 
 ## The problem
 
-The full size could be loaded once: 9,000 genomes of 3 Gb on 400 machines of one core. No load of more than two builds had run with such genomes. So we first went through the build and upkeep code with the run's numbers, and then read what the run showed. Figures of that run are from one load at `6ffd9c3`; [human-size](human-size.md) has the rest of it.
+The full size could be loaded once: 9,000 genomes of 3 Gb on 400 machines of one core. No load of more than two builds had run with such genomes. So we first went through the build and upkeep code with the run's numbers, and then read what the run showed. Figures of that run are from one load at `6ffd9c3`; [full-size](full-size.md) has the rest of it.
 
 ## Found by arithmetic, before the run
 
