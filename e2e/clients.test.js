@@ -61,14 +61,16 @@ test("the OpenAPI description is valid, and each call in it needs the token that
   const api = await SwaggerParser.validate(join(root, "src/main/resources/openapi.yaml"));
   const reader = { Authorization: `Bearer ${(await seqshard("token", "add", "reader")).trim()}` };
   for (const [path, { parameters: _, ...calls }] of Object.entries(api.paths)) {
-    for (const [method, { security, summary }] of Object.entries(calls)) {
+    for (const [method, { parameters, security, summary }] of Object.entries(calls)) {
       const status = async (headers) => {
         const reply = await fetch(url + path, { method, headers });
         // An unread body would keep this process alive.
         await reply.arrayBuffer();
         return reply.status;
       };
-      assert.equal(await status({}), security ? 200 : 401, `${method} ${path}`);
+      // A call that needs no token gets as far as missing its parameters.
+      const open = parameters?.some(({ required }) => required) ? 400 : 200;
+      assert.equal(await status({}), security ? open : 401, `${method} ${path}`);
       assert.equal(
         (await status(reader)) === 403,
         summary.endsWith("(admin)"),
