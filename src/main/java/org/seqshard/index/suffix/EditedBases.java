@@ -1,6 +1,5 @@
 package org.seqshard.index.suffix;
 
-import org.seqshard.common.Cancellation;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Probe;
@@ -26,10 +25,9 @@ final class EditedBases {
   /** A power of two of them. */
   private final long[] words;
 
-  EditedBases(TextIndex text, long bases, Cancellation cancellation) {
+  EditedBases(TextIndex text, long bases) {
     words = new long[Integer.highestOneBit(Math.clamp(2 * bases / Long.SIZE, 1, MAX_WORDS))];
     for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
-      cancellation.check();
       FamilyText family = text.family(key);
       Dictionary dictionary = family.dictionary();
       for (Block block : family.blocks()) {

@@ -81,7 +81,7 @@ public final class LocalSuffixes {
       }
       NearMisses doubted =
           dropsNearMisses(runs.target, chanceCandidates, alike)
-              ? new NearMisses(edited(runs.target, cancellation), found)
+              ? new NearMisses(edited(runs.target), found)
               : null;
       try {
         runs.range.seek(
@@ -105,8 +105,12 @@ public final class LocalSuffixes {
     return (alike ? (long) chanceCandidates : ofAll) * DENSE_ENTRIES > target.entries();
   }
 
-  private EditedBases edited(SeekTarget plain, Cancellation cancellation) {
+  /**
+   * This holds the cache's lock, so it must not check for cancellation: a check may wait for a turn
+   * that another call keeps while it waits for the lock.
+   */
+  private EditedBases edited(SeekTarget plain) {
     long bases = plain.entries() * plain.stride();
-    return EDITED.get(this, _ -> new EditedBases(new TextIndex(textFiles), bases, cancellation));
+    return EDITED.get(this, _ -> new EditedBases(new TextIndex(textFiles), bases));
   }
 }
