@@ -107,6 +107,29 @@ Also tried, with no finding:
 
 Of the changes to fault tests, one asked less: the patience with a silent node was tested with one call in twenty and could double. It is back at one in ten with no rise, and passes. `LoadFaultsTest` strikes only after the upload, as it did in effect before second copies.
 
+## The fifth check
+
+It followed kept templates, excerpts, the way round stalled disks and the changes for 400 nodes, and was made apart from their authors. The harness first got censuses of overlapping repeats and damage to templates. A planted bug that leaves excerpts stale then gave 213 wrong answers in a minute, so those paths are reached. Six runs on the way (seeds 5101 to 5106) had 60 faults and 320,199 answers, and kept every rule. One had genomes of 2 Mb. Two used builds whose counts pass through other nodes beyond 2 peers, and one of those renewed connections as slowly as 400 nodes do. [The manual](../docs/testing.md#results) has the runs on the last commits.
+
+| finding | how it showed | what became of it |
+| --- | --- | --- |
+| **Queries of 0.02 to 0.3 s stood for a minute on one-core machines.** | `FAILURES_ARE_NAMED`, on separate machines at `d37d946`: 13 timeouts and 7 refusals on five nodes (seed 5320), and one timeout on six (seed 5314). | **Open.** See below. |
+| **Two seeks could deadlock a one-core shard** until one's query timed out. The first read a range's edits under a cache's lock, and gave its turn to the second, which then waited for that lock. | By reading, in the search for the cause of the above. Four threads on one turn then stuck in 4 trials of 4. | Fixed in `31bc684`: none stuck in 20. No test in the suite holds it. |
+| **A template could outlive every purge,** and the purge report nothing left. | By hand: one bit flipped in the note beside it, and a restart. | Fixed in `a5a1443`. The note holds its complement too. |
+
+The long waits began within 20 s of a restart of all nodes, and were nearly all at the gateways of two machines that were half as fast as the best. The timeouts were mostly batches of motifs, by every way of searching. On five nodes they went on for 45 s after the traffic had stopped, and the others were let go in bursts, each as some query timed out. That looks like a held turn, so we took the deadlock for the cause. It probably is not: that seed's cohort was shallow when we ran it again, and two of the stuck queries were scans. Code that a busy core has not yet compiled, and the rests of heavy queries, remain suspects. No thread dump was taken. The same seed on one machine, with one processor for each JVM and pauses only, showed nothing before or after the fix.
+
+That also showed a gap. With `--deep-at 2`, rough genomes and strangers share so little that some seeds stay shallow, and the harness does not record which. Nodes that see 32 cores have 32 turns, so only `-XX:ActiveProcessorCount=1` or real machines can show a held one.
+
+Seed 4305 now has a longest change of 15 s. Seed 4303 kept every rule on 14 nodes at a load average of up to 123; its options were not on record, so ours may differ.
+
+Also tried, with no finding:
+
+- 3 migrations of five nodes from `a5d4f34`, with a pin and removed samples, through 8 kills of all nodes or the leader, or wipes. Each had 105 drawn queries by four ways of searching, at three versions and after a purge;
+- loads after a restart of all, after bits were flipped in one copy of a template or in all, and after all were cut short;
+- purges with a template's holder down, or rolled back to before the purge;
+- `synth --load` of 20 batches, twice, while nodes and then the sender were killed. No query saw part of a batch.
+
 ## How the harness is made
 
 - **The model comes from acknowledgements.** Two writers own different samples, and each repeats a change until it is acknowledged. So every version has a known content, also where the first outcome was unknown, and no search over orders is needed. The price is that two writers never race for one sample.
@@ -125,4 +148,4 @@ Of the changes to fault tests, one asked less: the patience with a silent node w
 
 ## Planted bugs
 
-All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`. The three on three nodes were caught again at `4cd57b6`.
+All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`. The three on three nodes were caught again at `4cd57b6`, and all four at `2a9dd5f`.
