@@ -70,7 +70,7 @@ The machines also drop file pages that lie unused for a minute, whatever is free
 
 Between the first two columns came the smaller heap, no merge of all text beside queries, three pulls at a time in place of twelve, and a warming thread that backs off.
 
-The third column lowered the threads' priority from outside, 240 s into the batch. It took the build's tail nearly away and cost the batch nothing, where a trial on one machine had shown no gain. It is one run, and the default stays: even nice 12 [starved loads](load-protocol.md) on busy nodes, and heavy queries share that priority. To try it, add `-XX:JavaPriority1_To_OSPriority=19 -XX:JavaPriority2_To_OSPriority=19` to `SEQSHARD_JAVA_OPTIONS`.
+The third column lowered the threads' priority from outside, 240 s into the batch. It took the build's tail nearly away and cost the batch nothing, where a trial on one machine had shown no gain. It is one run, and the default stays: even nice 12 [starved loads](load-protocol.md) on busy nodes. To try it, add `-XX:JavaPriority1_To_OSPriority=19 -XX:JavaPriority2_To_OSPriority=19` to `SEQSHARD_JAVA_OPTIONS`.
 
 Priority did nothing for the minute after a commit. Every range then has new files, whose [excerpts](excerpts.md) are decoded by the first repeats, and the small merges begin. We did not profile that minute. It has the worst window of both runs.
 
