@@ -119,6 +119,8 @@ It followed kept templates, excerpts, the way round stalled disks and the change
 
 The long waits began within 20 s of a restart of all nodes, and were nearly all at the gateways of two machines that were half as fast as the best. The timeouts were mostly batches of motifs, by every way of searching. On five nodes they went on for 45 s after the traffic had stopped, and the others were let go in bursts, each as some query timed out. That looks like a held turn, so we took the deadlock for the cause. It probably is not: that seed's cohort was shallow when we ran it again, and two of the stuck queries were scans. Code that a busy core has not yet compiled, and the rests of heavy queries, remain suspects. No thread dump was taken. The same seed on one machine, with one processor for each JVM and pauses only, showed nothing before or after the fix.
 
+One more try, at `31bc684` with the same seeds and sizes but no ahead-of-time cache, killed all nodes once and took four thread dumps of each, 30 to 75 s after the restart. Wherever a call waited for a turn in the last dumps, another was running, and no query was resting. But the machines were given back before the harness had judged either run, so we do not know that the stall occurred.
+
 That also showed a gap. With `--deep-at 2`, rough genomes and strangers share so little that some seeds stay shallow, and the harness does not record which. Nodes that see 32 cores have 32 turns, so only `-XX:ActiveProcessorCount=1` or real machines can show a held one.
 
 Seed 4305 now has a longest change of 15 s. Seed 4303 kept every rule on 14 nodes at a load average of up to 123; its options were not on record, so ours may differ.
