@@ -14,7 +14,7 @@ No load of more than two builds had run at 3 Gb. Three senders of eight cores se
 | --- | --- | --- | --- | --- | --- | --- |
 | seconds | 266 | 309 | 151 | 154 | 203 | 298 |
 
-Merges and splits ran, and nothing stuck. Once deep, a genome cost 31 to 60 s of a node, with the uploads and merges beside it. That made 12 to 23 minutes for 9,000 on 400, so we went on. The shared text's suffixes were half of the time here, and do not grow with the cohort.
+Merges and splits ran, and nothing stuck. Once deep, a genome cost 31 to 60 s of a node, with the uploads and merges beside it. That makes 12 to 23 minutes for 9,000 on 400. We had decided to go on before the last two builds ended, from a hopeful 26 s. The shared text's suffixes were 70% of the first two builds, and do not grow with the cohort.
 
 ## The load: 1,529 s
 
@@ -25,9 +25,9 @@ Merges and splits ran, and nothing stuck. Once deep, a genome cost 31 to 60 s of
 | 0 to 5 | the first batches upload | the senders' CPU: at minute 7, 22 of 23 had no idle time |
 | to 9:31 | the first build, of 200 | its longest suffix task, 111 s where the mean was 37 |
 | to 14 | the second batches upload, beside a build of 2,000 | the senders, and one bin task of 158 s where the mean was 30 |
-| to 25:29 | seven more builds, of 200 to 2,000 | pulls; three small builds that ran while large ones waited |
+| to 25:29 | seven more builds, of 200 to 2,000 | not profiled; three small builds that ran while large ones waited |
 
-Over the last seven builds the cluster took 9.5 genomes a second, against 0.95 on 40 machines over their last four. That looks linear, but it is from different commits and with far larger builds, and the 40 were staging uploads throughout. The first commit came after 37% of the time, with most machines idle until then. Smaller first batches would start the builds sooner; we kept 200, as the target has it. [Upkeep at full size](upkeep-at-full-size.md) has the builds.
+Over the last seven builds the cluster took 9.5 genomes a second, against 0.95 on 40 machines over their last four. That looks linear, but it is from different commits and with far larger builds, and the 40 were staging uploads throughout. The first commit came after 37% of the time. Smaller first batches would start the builds sooner; we kept 200, as the target has it. [Upkeep at full size](upkeep-at-full-size.md) has the builds.
 
 One copy came to 263 GB, where we had expected 280 to 300. [Satellites](landmarks.md) had been stored several times over, which was found an hour before.
 
@@ -39,7 +39,7 @@ Traffic began two minutes after all nodes had restarted. The p99 of its first wi
 
 ## The collapse at 3,000 a second
 
-The first ramp failed a tenth of its censuses at 3,000 a second, half of them with `RANGES_UNAVAILABLE`, though every replica was up. Our first guess was a node with a hot range, or one out of heap. The slow nodes' files and heaps were ordinary. Then a log of slow steps from all gateways showed calls that a node had held for 0 to 5 ms coming back after 3 to 4 s, and its two fellow replicas "unconnected".
+The first ramp failed or refused a tenth of its censuses at 3,000 a second, at one generator half of those with `RANGES_UNAVAILABLE`, though every replica was up. Our first guess was a node with a hot range, or one out of heap. The slow nodes held ordinary ranges, and none had run out. Then a log of slow steps from all gateways showed calls that a node had held for 0 to 5 ms coming back after 3 to 4 s, and its two fellow replicas "unconnected".
 
 A node that fell 2 s behind had its connections dropped by 400 peers, and their handshakes kept it behind. See [wide-steps](wide-steps.md#three-ways-to-collapse).
 
@@ -49,13 +49,13 @@ A node that fell 2 s behind had its connections dropped by 400 peers, and their 
 | 6,000 and 5,500 | 2,023, p99 9.5 s | 5,341, p99 1.0 s |
 | 9,000 and 10,000 | 6,591, p99 8.3 s | 9,460, p99 3.5 s |
 
-## The batch's tail was memory
+## The batch's tail, and a heap that took the cache
 
 At `a3bdfe1` the hourly batch left the p99 near 110 ms while it uploaded, but raised it to 250 in the bins, 530 in the suffixes and 240 to 660 for three minutes of merges. We expected to find the merges' CPU. On a merging node they were under 1%; the kernel had 40%, and the thread that keeps files warm was reading them again and again.
 
 A histogram then showed **110 MB of live objects in a heap that had grown to 1 GiB**. On one core a busy minute passes the collector's default limit of 8% of the time, it grows the heap, and nothing shrinks it. That was a fifth of the page cache. With `GCTimeRatio=3`, a node under 5,500 censuses a second had 786 MB of anonymous memory, where two had had 1,255 and 1,362 under load before.
 
-The machines also drop file pages that lie unused for a minute, whatever is free. That may be why they had major faults at a tenth of the size. [Warm files](page-advice.md) are touched every 10 s.
+The machines also drop file pages that lie unused for a minute, whatever is free. That may be why they had major faults at a tenth of the size. [Warm files](page-advice.md) are touched every 12 s.
 
 | p99 of each 10 s, ms | `a3bdfe1` | `cea6043`, with a fault every 30 s | the same, with background threads at nice 19 |
 | --- | --- | --- | --- |
@@ -84,16 +84,17 @@ One machine did not fail but became several times slower, with a quarter of its 
 
 On warm nodes, 3,000 a second were all answered with a p99 of 160 ms, and from 4,000 repeats were refused. At 5,500, in an earlier ramp of the same build, the one node that we watched was 45% idle, and its JVM had a third of the core. The tunnel, the machine's own agent and the kernel's threads had a fifth.
 
-So the limit is not the cluster's CPU. A repeat calls 134 nodes, and one crowded node makes every gateway refuse repeats, even if its two fellows are free. Refusing only when all replicas of a range are crowded is the obvious next rule; it came too late to be tried on the machines. From 7,500 a second, the three replicas under the most popular motif also queued for seconds.
+So the limit is not the cluster's CPU. A repeat calls 134 nodes, and one crowded node makes every gateway refuse repeats, even if its two fellows are free. Refusing only when all replicas of a range are crowded is the obvious next rule; it came too late to be tried on the machines. From 7,500 a second, popular motifs in promoters also waited for seconds, which we put down to the three replicas under the most popular.
 
 Even with those mended, 20,000 a second would leave 20 ms of a machine for each census. The node above spent about 40.
 
 ## Nodes that join
 
-The release had failed 748 censuses when 100 nodes joined. None failed now, and the simulation was right that the tail still suffers: one window, some 60 s after the start, had a p99 of 1.6 s. That is about when the new nodes had fetched their first ranges, so we take it for cold code and cold files under the first repeats.
+The release had failed 748 censuses when 100 nodes joined. None failed now, and the simulation was right that the tail still suffers: one window, some 60 s after the start, had a p99 of 1.6 s. We guess that the new nodes then got their first repeats, on cold code and cold files; we did not look.
 
 ## The measuring
 
-- A command on all 400 machines at once takes about a second of each core, which costs that window's p99. Faults were scheduled beforehand on the machines concerned, and a cut was made by dropping all that one machine sends.
+- On 125 machines, a command sent to all at once had coincided with a slow second at every gateway. Faults were scheduled beforehand on the machines concerned, and a cut was made by dropping all that one machine sends.
 - The nodes' CPU for a single question is of little use here: reading their metrics and their idle work kept 28 cores busy.
+- The reports of the runs that the scaling page does not plot are `full-hourly`, `full-faults-nice-19`, `full-rates-cold` and `full-join` in `experiments/scaling`.
 - No cluster waited for a check. Generators saved the counts of drawn samples, and those were compared with the text afterwards, at about 45 CPU s a sample.

@@ -63,7 +63,7 @@ Nodes were 72% idle, but had 200 to 600 major page faults a second: each held 2.
 
 ## The second run, at `e384cf2`
 
-Between the runs the tiler and the marks were bounded in satellites, nodes passed templates to each other, a core got four bin ranges in place of two, idle nodes took over long tasks, and copies were made to end. These came together, so the run does not say what each gained; their own entries have smaller trials. It also had 125 machines, and nine senders of 100 genomes. At 1,000 censuses a second its p99 was 193 ms between faults, and 240, 591, 151, 178, 104 and 103 after them. None of 240,000 failed, and 91,508 counts were right. It peaked at 4,000 a second, and one copy took 83 GB.
+Between the runs the tiler and the marks were bounded in satellites, nodes passed templates to each other, a core got four bin ranges in place of two, idle nodes took over long tasks, and copies were made to end. These came together, so the run does not say what each gained; their own entries have smaller trials. It also had 125 machines, and nine senders of 100 genomes. At 1,000 censuses a second its p99 was 193 ms between faults, and 240, 591, 151, 178, 104 and 103 after them. None of 240,000 failed, and 91,508 counts were right. It peaked at 4,000 a second, and one copy took 83 GB. Its windows are in `experiments/scaling/human-size.tsv`.
 
 | | first run | second |
 | --- | --- | --- |
