@@ -26,10 +26,11 @@ final class Builds {
         running.getBuilder().getNode());
     require(
         draft.isRunning(begin.getBuilder()), "%s has not joined.", begin.getBuilder().getNode());
+    long work = running.getWork() == 0 ? draft.head.getIndex() : running.getWork();
     draft.head.setBuild(
         BuildRecord.newBuilder()
             .setId(draft.head.getIndex())
-            .setWork(running.getWork() == 0 ? draft.head.getIndex() : running.getWork())
+            .setWork(draft.follows(Rules.FORMAT_2) ? work : 0)
             .setBuilder(begin.getBuilder())
             .setStartedMillis(millis));
     // Those ahead have let their turn pass, and join again if they still wait.
@@ -69,10 +70,12 @@ final class Builds {
         "The change builds on version %d, but the newest is %d.",
         commit.getParentVersion(),
         draft.head.getVersion());
-    long version = commit.getParentVersion() + 1;
     if (commit.getPurge()) {
       draft.layout = Layout.of(List.of());
-      draft.head.clearVersions().clearPins().clearUnpurgedSamples().setPurgedVersion(version);
+      draft.head.clearVersions().clearPins().clearUnpurgedSamples();
+      if (draft.follows(Rules.FORMAT_2)) {
+        draft.head.setPurgedVersion(commit.getParentVersion() + 1);
+      }
     }
     RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
     RangeChanges.addFiles(draft, commit.getAdditionsList());
@@ -87,7 +90,10 @@ final class Builds {
       Draft draft, List<Integer> ended, List<SampleRecord> started, long millis) {
     long version = draft.head.getVersion() + 1;
     List<SampleRecord> records = changeRecords(draft.samples.records(), ended, started, version);
-    int losses = Losses.count(records, record -> record.getUntilVersion() == version);
+    int losses =
+        draft.follows(Rules.FORMAT_2)
+            ? Losses.count(records, record -> record.getUntilVersion() == version)
+            : ended.size();
     if (losses > 0) {
       draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + losses);
       LateChanges.outdatePurges(draft);
@@ -115,8 +121,9 @@ final class Builds {
             .filter(r -> r.getUntilVersion() == 0 || version < r.getUntilVersion())
             .map(r -> r.toBuilder().clearUntilVersion().build())
             .toList();
+    boolean mayHoldLosses = draft.follows(Rules.FORMAT_2) && !restore.getPurged();
     draft.head.setUnpurgedSamples(
-        Math.max(restore.getPurged() ? 0 : 1, restore.getNextSampleId() - shown.size()));
+        Math.max(mayHoldLosses ? 1 : 0, restore.getNextSampleId() - shown.size()));
     publish(draft, version, shown, millis);
   }
 

@@ -32,8 +32,8 @@ import org.seqshard.wire.VersionRecord;
  * so a Range, a list of ranges or a Dataset can key a cache by its identity.
  */
 public final class CatalogState {
-  /** Format 2 only adds to format 1, but release 0.1.0 would misread it, and so must refuse it. */
-  private static final int FORMAT = 2;
+  /** Each format only adds to the last, but an earlier release would misread it. */
+  private static final int FORMAT = Rules.NEWEST.format;
 
   private static final int CACHED_DATASETS = 3;
 
@@ -102,12 +102,7 @@ public final class CatalogState {
   }
 
   public static CatalogState of(CatalogImage image) {
-    if (image.getFormat() < 1 || image.getFormat() > FORMAT) {
-      throw new SeqshardException(
-          ErrorCode.BAD_INPUT,
-          "The catalog has format %d, and this program reads format %d. Upgrade the node."
-              .formatted(image.getFormat(), FORMAT));
-    }
+    var _ = Rules.of(image);
     return new CatalogState(
         image.getHead(),
         ImmutableSortedMap.copyOf(Maps.uniqueIndex(image.getNodesList(), NodeRecord::getName)),
@@ -127,7 +122,12 @@ public final class CatalogState {
 
   /** The state at the next index. Throws a SeqshardException if the command is refused. */
   public CatalogState apply(Command command) {
-    return new Draft(head, nodes, layout, samples).apply(command);
+    return apply(command, Rules.NEWEST);
+  }
+
+  /** The same for a command that an earlier release may have stored. */
+  public CatalogState apply(Command command, Rules rules) {
+    return new Draft(rules, head, nodes, layout, samples).apply(command);
   }
 
   /**

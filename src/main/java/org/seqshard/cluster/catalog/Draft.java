@@ -17,6 +17,7 @@ import org.seqshard.wire.Range;
 
 /** The next state while one command makes it. A refusal throws, and the draft is thrown away. */
 final class Draft {
+  private final Rules rules;
   final CatalogHead.Builder head;
   ImmutableSortedMap<String, NodeRecord> nodes;
   Layout layout;
@@ -26,10 +27,12 @@ final class Draft {
   long millis;
 
   Draft(
+      Rules rules,
       CatalogHead head,
       ImmutableSortedMap<String, NodeRecord> nodes,
       Layout layout,
       Samples samples) {
+    this.rules = rules;
     this.head = head.toBuilder().setIndex(head.getIndex() + 1);
     this.nodes = nodes;
     this.layout = layout;
@@ -70,6 +73,11 @@ final class Draft {
           throw new IllegalStateException("The catalog has a newer command. Upgrade this node.");
     }
     return new CatalogState(head.build(), nodes, layout, samples);
+  }
+
+  /** Whether the command was made under these rules, or later ones. */
+  boolean follows(Rules first) {
+    return rules.compareTo(first) >= 0;
   }
 
   /** Marks a change that all nodes must start to show at the same moment. */

@@ -135,7 +135,11 @@ final class Membership {
 
   private static void orphanBuild(Draft draft) {
     if (draft.head.hasBuild() && !draft.isRunning(draft.head.getBuild().getBuilder())) {
-      draft.head.getBuildBuilder().clearBuilder();
+      if (draft.follows(Rules.FORMAT_2)) {
+        draft.head.getBuildBuilder().clearBuilder();
+      } else {
+        draft.head.clearBuild();
+      }
     }
   }
 }

@@ -90,12 +90,14 @@ final class Retention {
     draft.head.clearVersions().addAllVersions(kept);
     var numbers = new TreeSet<>(kept.stream().map(VersionRecord::getVersion).toList());
     List<SampleRecord> shown = records.stream().filter(r -> isShown(r, numbers)).toList();
-    Set<String> names = shown.stream().map(SampleRecord::getName).collect(Collectors.toSet());
-    draft.head.setForgottenVersion(
-        records.stream()
-            .filter(record -> !names.contains(record.getName()))
-            .mapToLong(SampleRecord::getUntilVersion)
-            .reduce(draft.head.getForgottenVersion(), Math::max));
+    if (draft.follows(Rules.FORMAT_2)) {
+      Set<String> names = shown.stream().map(SampleRecord::getName).collect(Collectors.toSet());
+      draft.head.setForgottenVersion(
+          records.stream()
+              .filter(record -> !names.contains(record.getName()))
+              .mapToLong(SampleRecord::getUntilVersion)
+              .reduce(draft.head.getForgottenVersion(), Math::max));
+    }
     draft.samples = Samples.of(shown);
     draft.startEpoch();
   }

@@ -19,7 +19,10 @@ final class Users {
 
   static void remove(Draft draft, String name) {
     Names.known("user", name, draft.head.getUsersMap());
-    draft.head.removeUsers(name).addRemovedUsers(name);
+    draft.head.removeUsers(name);
+    if (draft.follows(Rules.FORMAT_2)) {
+      draft.head.addRemovedUsers(name);
+    }
     finish(draft);
   }
 

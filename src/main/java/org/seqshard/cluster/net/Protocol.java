@@ -19,7 +19,7 @@ import java.security.cert.CertificateException;
 /** Keeps builds apart whose calls mean different things, and says why a node cannot be called. */
 final class Protocol implements ClientInterceptor, ServerInterceptor {
   /** Raised with each change to the calls that an older build could misread. 0.1.0 names none. */
-  private static final String NUMBER = "2";
+  private static final String NUMBER = "3";
 
   static final Metadata.Key<String> KEY =
       Metadata.Key.of("seqshard-protocol", Metadata.ASCII_STRING_MARSHALLER);

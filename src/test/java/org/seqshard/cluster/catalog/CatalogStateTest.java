@@ -304,7 +304,7 @@ class CatalogStateTest {
     var image = state().toImage();
     assertEquals(image, CatalogState.of(image).toImage());
     assertThrows(
-        SeqshardException.class, () -> CatalogState.of(image.toBuilder().setFormat(3).build()));
+        SeqshardException.class, () -> CatalogState.of(image.toBuilder().setFormat(4).build()));
   }
 
   private CatalogState state() {

@@ -3,6 +3,7 @@ package org.seqshard.cluster.catalog.raft;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Rules;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
@@ -22,9 +23,16 @@ final class Ledger {
   private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
 
   private final SequencedMap<Long, Receipt> receipts = new LinkedHashMap<>();
+  private final Rules rules;
   private CatalogState state;
 
+  /** For a running group, whose commands are new whatever wrote the image. */
   Ledger(LedgerImage image) {
+    this(image, Rules.NEWEST);
+  }
+
+  Ledger(LedgerImage image, Rules rules) {
+    this.rules = rules;
     state = CatalogState.of(image.getCatalog());
     image.getReceiptsList().forEach(receipt -> receipts.put(receipt.getCommand(), receipt));
   }
@@ -44,7 +52,7 @@ final class Ledger {
   private Receipt applyOnce(Command command) {
     var receipt = Receipt.newBuilder().setCommand(command.getId());
     try {
-      state = state.apply(command);
+      state = state.apply(command, rules);
     } catch (SeqshardException e) {
       receipt.setRefusalCode(e.code().name()).setRefusal(e.getMessage());
     } catch (RuntimeException e) {

@@ -19,6 +19,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.Rules;
 import org.seqshard.common.Disk;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.LedgerImage;
@@ -185,7 +186,8 @@ public final class SeatFolders {
     private TermIndex last;
 
     Replay(Path snapshot) throws IOException {
-      ledger = new Ledger(CheckedFile.read(snapshot, LedgerImage.parser()));
+      LedgerImage image = CheckedFile.read(snapshot, LedgerImage.parser());
+      ledger = new Ledger(image, Rules.of(image.getCatalog()));
       last = end(snapshot);
     }
 
