@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -45,12 +46,23 @@ public final class OwnerOnly {
     write(file, text.getBytes(UTF_8));
   }
 
-  /** Replaces a small file in one step that survives a power loss. */
   public static void write(Path file, byte[] bytes) throws IOException {
+    write(file, out -> out.write(bytes));
+  }
+
+  /** What a file is to hold. */
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Replaces a file in one step that survives a power loss. */
+  public static void write(Path file, Content content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling(".");
     Path draft = Files.createTempFile(folder, ".draft", "", FILE);
     try {
-      Files.write(draft, bytes);
+      try (var out = new BufferedOutputStream(Files.newOutputStream(draft))) {
+        content.writeTo(out);
+      }
       Disk.sync(draft);
       Files.move(draft, file, ATOMIC_MOVE);
     } finally {

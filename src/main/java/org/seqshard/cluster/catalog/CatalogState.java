@@ -1,10 +1,14 @@
 package org.seqshard.cluster.catalog;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import java.util.List;
@@ -37,6 +41,8 @@ public final class CatalogState {
 
   private static final int CACHED_DATASETS = 3;
 
+  private static final Interner<SampleRecord> RECORDS = Interners.newWeakInterner();
+
   private final CatalogHead head;
   private final ImmutableSortedMap<String, NodeRecord> nodes;
   private final Layout layout;
@@ -68,7 +74,7 @@ public final class CatalogState {
   record Samples(ImmutableList<SampleRecord> records, Cache<Long, Dataset> datasets) {
     static Samples of(List<SampleRecord> records) {
       var cache = Caffeine.newBuilder().maximumSize(CACHED_DATASETS).executor(Runnable::run);
-      return new Samples(ImmutableList.copyOf(records), cache.build());
+      return new Samples(ImmutableList.copyOf(shared(records)), cache.build());
     }
   }
 
@@ -103,11 +109,17 @@ public final class CatalogState {
 
   public static CatalogState of(CatalogImage image) {
     var _ = Rules.of(image);
+    checkArgument(!image.hasPages(), "the image's pages were not fetched");
     return new CatalogState(
         image.getHead(),
         ImmutableSortedMap.copyOf(Maps.uniqueIndex(image.getNodesList(), NodeRecord::getName)),
         Layout.of(image.getRangesList()),
         Samples.of(image.getSamplesList()));
+  }
+
+  /** Equal records that take no more heap. A start has several states, and room for about one. */
+  public static List<SampleRecord> shared(List<SampleRecord> records) {
+    return records.stream().map(RECORDS::intern).toList();
   }
 
   public CatalogImage toImage() {
@@ -128,16 +140,6 @@ public final class CatalogState {
   /** The same for a command that an earlier release may have stored. */
   public CatalogState apply(Command command, Rules rules) {
     return new Draft(rules, head, nodes, layout, samples).apply(command);
-  }
-
-  /**
-   * This state with other voters, on an operator's word. The index leaps, so that it is above that
-   * of any later change which only the lost voters had, and every node takes the new state whole.
-   */
-  public CatalogState recovered(List<String> voters) {
-    long index = index() + (1L << 32);
-    var changed = head.toBuilder().setIndex(index).setEpoch(index).clearBuild().clearVoters();
-    return new CatalogState(changed.addAllVoters(voters).build(), nodes, layout, samples);
   }
 
   /** Also has the pins, the users and the retained versions. */

@@ -23,8 +23,11 @@ final class Draft {
   Layout layout;
   Samples samples;
 
-  /** When the command was sent, by its sender's clock. */
+  /** When the command was sent, at the latest. */
   long millis;
+
+  /** And at the earliest. */
+  long earliestMillis;
 
   Draft(
       Rules rules,
@@ -41,6 +44,7 @@ final class Draft {
 
   CatalogState apply(Command command) {
     millis = command.getTimeMillis();
+    earliestMillis = command.getEarliestMillis() == 0 ? millis : command.getEarliestMillis();
     require(
         command.getClaim() == 0 || command.getClaim() >= head.getFence(),
         "The change took so long that its files may have been cleaned up.");

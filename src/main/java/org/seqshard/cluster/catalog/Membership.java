@@ -13,8 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.JoinNode;
@@ -26,6 +28,8 @@ import org.seqshard.wire.SetVoters;
 final class Membership {
   /** Up to this many nodes, each can ask every voter for its own lease. */
   private static final int SMALL_CLUSTER = 12;
+
+  private static final int FORMER_NODES = 64;
 
   private Membership() {}
 
@@ -53,7 +57,7 @@ final class Membership {
       holdings.put(node.getName(), join.getHoldingsMap());
     }
     require(!holdings.isEmpty(), "The node has joined again since.");
-    draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
+    setNodes(draft, nodes);
     draft.head.setLarge(draft.head.getLarge() || nodes.size() > SMALL_CLUSTER);
     setHoldings(draft, holdings);
     orphanBuild(draft);
@@ -129,8 +133,25 @@ final class Membership {
   private static void forget(Draft draft, String name) {
     var nodes = new TreeMap<>(draft.nodes);
     nodes.remove(name);
-    draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
+    setNodes(draft, nodes);
     setHoldings(draft, Map.of(name, Map.of()));
+  }
+
+  private static void setNodes(Draft draft, SortedMap<String, NodeRecord> nodes) {
+    if (draft.follows(Rules.FORMAT_3)) {
+      List<String> former =
+          Stream.concat(draft.head.getFormerNodesList().stream(), draft.nodes.keySet().stream())
+              .filter(name -> !nodes.containsKey(name))
+              .toList();
+      int forgotten = Math.max(0, former.size() - FORMER_NODES);
+      draft.head.clearFormerNodes().addAllFormerNodes(former.subList(forgotten, former.size()));
+      if (nodes.size() > 1) {
+        draft.head.clearAloneSinceIndex();
+      } else if (draft.head.getAloneSinceIndex() == 0) {
+        draft.head.setAloneSinceIndex(draft.head.getIndex());
+      }
+    }
+    draft.nodes = ImmutableSortedMap.copyOfSorted(nodes);
   }
 
   private static void orphanBuild(Draft draft) {

@@ -80,8 +80,7 @@ final class Retention {
   /** Ends the versions that nothing keeps, and keeps of the records those that the rest show. */
   static void trim(Draft draft, List<SampleRecord> records) {
     long firstRecent =
-        Math.min(
-            draft.head.getVersion() - draft.head.getKeepVersions() + 1, firstByAge(draft, records));
+        Math.min(firstOfNewest(draft, draft.head.getKeepVersions()), firstByAge(draft, records));
     var pinned = new TreeSet<>(draft.head.getPinsMap().values());
     List<VersionRecord> kept =
         draft.head.getVersionsList().stream()
@@ -104,7 +103,7 @@ final class Retention {
 
   /** The oldest version that was the newest within the days, as far as the catalog has room. */
   private static long firstByAge(Draft draft, List<SampleRecord> records) {
-    long since = draft.millis - Duration.ofDays(draft.head.getKeepDays()).toMillis();
+    long since = draft.earliestMillis - Duration.ofDays(draft.head.getKeepDays()).toMillis();
     long first = draft.head.getVersion();
     for (VersionRecord version : draft.head.getVersionsList().reversed()) {
       if (draft.head.getKeepDays() == 0
@@ -112,12 +111,21 @@ final class Retention {
           || version.getCommittedMillis() <= since) {
         break;
       }
-      first--;
+      first -= 1 + version.getSkipped();
     }
     long[] ends = records.stream().mapToLong(SampleRecord::getUntilVersion).sorted().toArray();
     long firstWithRoom =
         ends.length > MAX_ENDED_RECORDS ? ends[ends.length - MAX_ENDED_RECORDS - 1] : 0;
-    return Longs.max(first, firstWithRoom, draft.head.getVersion() - MAX_KEEP_VERSIONS + 1);
+    return Longs.max(first, firstWithRoom, firstOfNewest(draft, MAX_KEEP_VERSIONS));
+  }
+
+  /** The oldest of so many of the newest versions. Numbers that were left out do not count. */
+  private static long firstOfNewest(Draft draft, int count) {
+    long first = draft.head.getVersion() - count + 1;
+    for (VersionRecord version : draft.head.getVersionsList().reversed()) {
+      first -= version.getVersion() > first ? version.getSkipped() : 0;
+    }
+    return first;
   }
 
   private static boolean isShown(SampleRecord record, NavigableSet<Long> versions) {

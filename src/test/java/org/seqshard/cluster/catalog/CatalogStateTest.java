@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.AddReplica;
 import org.seqshard.wire.AssignGroups;
@@ -38,6 +40,7 @@ import org.seqshard.wire.SetVoters;
 import org.seqshard.wire.Settings;
 import org.seqshard.wire.SplitRange;
 import org.seqshard.wire.UserRecord.Role;
+import org.seqshard.wire.VersionRecord;
 
 class CatalogStateTest {
   private static final Settings TWO_COPIES = Settings.newBuilder().setMinCopies(2).build();
@@ -238,6 +241,38 @@ class CatalogStateTest {
     }
     assertEquals(4, state.head().getVersionsCount());
     assertEquals(4 * 9000 + 1, state.samples().size());
+  }
+
+  @Test
+  void versionsAgeByTheEarliestDateThatTheVotersAllow() {
+    CatalogState state =
+        state().apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
+    long now = Duration.ofDays(1000).toMillis();
+    for (long latest : List.of(now, now, now, now + Duration.ofDays(40).toMillis())) {
+      var commit = command(CommitVersion.newBuilder().setParentVersion(state.version()));
+      state = state.apply(commit.setTimeMillis(latest).setEarliestMillis(now).build());
+    }
+    assertEquals(List.of(1L, 2L, 3L, 4L, 5L), retained(state));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0", "1, 30"})
+  void numbersThatARecoveryLeftOutEndNoVersion(int versions, int days) {
+    var keep = Command.newBuilder().setKeepVersions(versions).setKeepDays(days);
+    CatalogState state = committed(state().apply(keep.build()), Duration.ofDays(99), List.of());
+    long millis = state.head().getVersionsList().getLast().getCommittedMillis();
+    var head = Recovery.pastLostVersions(state.head(), millis);
+    state = CatalogState.of(state.toImage().toBuilder().setHead(head).build());
+
+    state = committed(state, Duration.ofDays(100), List.of());
+    assertEquals(List.of(1L, 2L, 1_000_002L, 1_000_003L), retained(state));
+    assertEquals(1, state.dataset(1_000_002).samples().size());
+    state = committed(state, Duration.ofDays(200), List.of());
+    assertEquals(days == 0 ? 2 : 1_000_003, retained(state).getFirst());
+  }
+
+  private static List<Long> retained(CatalogState state) {
+    return state.head().getVersionsList().stream().map(VersionRecord::getVersion).toList();
   }
 
   private CatalogState committed(CatalogState state, Duration later, List<SampleRecord> started) {

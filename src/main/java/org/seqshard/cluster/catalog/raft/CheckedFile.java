@@ -1,36 +1,50 @@
 package org.seqshard.cluster.catalog.raft;
 
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Bytes;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.hash.HashingOutputStream;
+import com.google.common.io.ByteStreams;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.seqshard.common.OwnerOnly;
 
-/** One protobuf message in a file, followed by its CRC-32C in four little-endian bytes. */
+/**
+ * One protobuf message in a file, followed by its CRC-32C in four little-endian bytes. It is
+ * streamed, since the heap may have no room for a copy of the catalog.
+ */
 public final class CheckedFile {
   private CheckedFile() {}
 
   /** Replaces the file in one step, durably. */
   public static void write(Path path, MessageLite message) throws IOException {
-    byte[] bytes = message.toByteArray();
-    OwnerOnly.write(path, Bytes.concat(bytes, checksum(bytes, bytes.length)));
+    OwnerOnly.write(
+        path,
+        out -> {
+          var summed = new HashingOutputStream(Hashing.crc32c(), out);
+          message.writeTo(summed);
+          out.write(summed.hash().asBytes());
+        });
   }
 
   public static <T> T read(Path path, Parser<T> parser) throws IOException {
-    byte[] bytes = Files.readAllBytes(path);
-    int length = bytes.length - Integer.BYTES;
-    if (length < 0
-        || !Arrays.equals(checksum(bytes, length), 0, Integer.BYTES, bytes, length, bytes.length)) {
-      throw new IOException(path + " is damaged: its checksum is wrong.");
+    try (var file = FileChannel.open(path)) {
+      var in = new BufferedInputStream(Channels.newInputStream(file));
+      long length = Math.max(0, file.size() - Integer.BYTES);
+      var summed = new HashingInputStream(Hashing.crc32c(), ByteStreams.limit(in, length));
+      T message = parser.parseFrom(summed);
+      if (!Arrays.equals(summed.hash().asBytes(), in.readAllBytes())) {
+        throw new IOException(path + " is damaged: its checksum is wrong.");
+      }
+      return message;
+    } catch (InvalidProtocolBufferException e) {
+      throw new IOException(path + " is damaged: " + e.getMessage(), e);
     }
-    return parser.parseFrom(bytes, 0, length);
-  }
-
-  private static byte[] checksum(byte[] bytes, int length) {
-    return Hashing.crc32c().hashBytes(bytes, 0, length).asBytes();
   }
 }

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.cluster.catalog.raft.SeatFolders;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
@@ -131,8 +132,8 @@ public final class Regrouping {
 
     if (!frozen.keySet().containsAll(voters(best))) {
       LOG.warn("Going on with only {} of the voters {}.", frozen.keySet(), voters(best));
-      var recovered = CatalogState.of(best.getCatalog()).recovered(List.copyOf(frozen.keySet()));
-      best = best.toBuilder().setCatalog(recovered.toImage()).build();
+      var head = Recovery.withVoters(best.getCatalog().getHead(), frozen.keySet());
+      best = best.toBuilder().setCatalog(best.getCatalog().toBuilder().setHead(head)).build();
     }
     frozen.keySet().retainAll(voters(best));
     List<SeatRecord> seats = frozen.values().stream().map(Remains::getSeat).toList();

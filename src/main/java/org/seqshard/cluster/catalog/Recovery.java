@@ -1,0 +1,44 @@
+package org.seqshard.cluster.catalog;
+
+import java.util.Collection;
+import org.seqshard.wire.CatalogHead;
+import org.seqshard.wire.VersionRecord;
+
+/** How a state goes on without voters that the operator has given up. */
+public final class Recovery {
+  private static final long INDEX_LEAP = 1L << 32;
+
+  /** A century of hourly loads. */
+  private static final long VERSION_LEAP = 1_000_000;
+
+  private Recovery() {}
+
+  /**
+   * The index leaps, so that it is above that of any later change which only the lost voters had,
+   * and every node takes the new state whole.
+   */
+  public static CatalogHead withVoters(CatalogHead head, Collection<String> voters) {
+    long index = head.getIndex() + INDEX_LEAP;
+    return head.toBuilder()
+        .setIndex(index)
+        .setEpoch(index)
+        .setAloneSinceIndex(head.getAloneSinceIndex() == 0 ? 0 : index)
+        .clearBuild()
+        .clearVoters()
+        .addAllVoters(voters)
+        .build();
+  }
+
+  /**
+   * The same samples as a new version, whose number is beyond those that the lost voters may have
+   * given out.
+   */
+  public static CatalogHead pastLostVersions(CatalogHead head, long millis) {
+    var leap =
+        VersionRecord.newBuilder()
+            .setVersion(head.getVersion() + VERSION_LEAP)
+            .setSkipped(VERSION_LEAP - 1)
+            .setCommittedMillis(millis);
+    return head.toBuilder().setVersion(leap.getVersion()).addVersions(leap).build();
+  }
+}
