@@ -97,6 +97,7 @@ public final class CatalogState {
             .setCluster(cluster)
             .setIndex(1)
             .setEpoch(1)
+            .setAloneSinceIndex(1)
             .setSettings(settings)
             .addVoters(founder.getName())
             .setNextRangeId(1)

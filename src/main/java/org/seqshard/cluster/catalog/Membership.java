@@ -145,9 +145,9 @@ final class Membership {
               .toList();
       int forgotten = Math.max(0, former.size() - FORMER_NODES);
       draft.head.clearFormerNodes().addAllFormerNodes(former.subList(forgotten, former.size()));
-      if (nodes.size() > 1) {
-        draft.head.clearAloneSinceIndex();
-      } else if (draft.head.getAloneSinceIndex() == 0) {
+      if (nodes.size() > 1 && draft.nodes.size() == 1) {
+        draft.head.clearAloneSinceIndex().setLastAlone(draft.head.getVersionsList().getLast());
+      } else if (nodes.size() == 1 && draft.head.getAloneSinceIndex() == 0) {
         draft.head.setAloneSinceIndex(draft.head.getIndex());
       }
     }
