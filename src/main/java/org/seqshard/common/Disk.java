@@ -7,7 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Two steps that {@link Files} lacks. */
+/** Steps that {@link Files} lacks. */
 public final class Disk {
   private Disk() {}
 
@@ -15,6 +15,21 @@ public final class Disk {
   public static void sync(Path fileOrFolder) throws IOException {
     try (var channel = FileChannel.open(fileOrFolder)) {
       channel.force(true);
+    }
+  }
+
+  /** Like {@link #sync}, and the folders above too, any of which may be new. */
+  public static void syncWithParents(Path folder) throws IOException {
+    sync(folder);
+    // One on another disk, or closed to this user, is none of this program's making.
+    Object device = Files.getAttribute(folder, "unix:dev");
+    Path above = folder.toRealPath().getParent();
+    while (above != null
+        && device.equals(Files.getAttribute(above, "unix:dev"))
+        && Files.isWritable(above)
+        && Files.isReadable(above)) {
+      sync(above);
+      above = above.getParent();
     }
   }
 

@@ -1,22 +1,20 @@
 package org.seqshard.ingest;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.grpc.BindableService;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.InstantSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.Chores;
 import org.seqshard.common.Json;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
@@ -46,6 +44,7 @@ import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.PartSource;
 import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.Receipts;
+import org.seqshard.ingest.transfer.Stalls;
 import org.seqshard.ingest.transfer.Templates;
 import org.seqshard.ingest.transfer.Uploads;
 import org.seqshard.ingest.transfer.Workers;
@@ -58,23 +57,15 @@ import org.seqshard.ingest.upload.UploadHolders;
 import org.seqshard.ingest.upload.UploadQueue;
 import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One node's part in changing the data. Its calls block, and throw SeqshardException. */
 public final class Loads implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Loads.class);
-
-  private static final int CHORE_MILLIS = 250;
-
-  /** Each gets a platform thread, since some wait for the disk, as may every carrier. */
-  private static final int CHORES = 8;
+  private static final Duration CHORES_EVERY = Duration.ofMillis(250);
 
   private final Workers workers = Workers.forBuilds("build");
   private final Workers readers = Workers.forBuilds("export");
-  private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(
-          CHORES, Thread.ofPlatform().daemon().name("load-chore-", 0).factory());
+  private final Chores chores = new Chores(Chores.STEADY_CLOCK);
+  private final Stalls stalls;
   private final Exports exports;
   private final UploadQueue uploadQueue = new UploadQueue();
   private final SecondCopies seconds;
@@ -95,11 +86,12 @@ public final class Loads implements AutoCloseable {
     Workspace.delete(scratch);
     String self = catalog.self().getNode();
     var calls = new NodeCalls(catalog, peers);
-    var clock = InstantSource.system();
+    var clock = Chores.STEADY_CLOCK;
     var uploads = new Uploads(clock, new Templates(clock, scratch.resolveSibling("templates")));
     var sites = new BuildSpaces(catalog, scratch);
     var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
+    this.stalls = calls.stalls();
     this.exports = new Exports(catalog, parts);
     var guide = new SharedGuide(catalog, calls);
     this.seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
@@ -131,28 +123,16 @@ public final class Loads implements AutoCloseable {
                 new SuffixBuilder(self, store, parts, workers)),
             builds,
             sweeper,
-            calls.stalls(),
+            stalls,
             this::commitFor);
-    repeat(calls::cancelCallsToGoneNodes);
-    repeat(calls.stalls()::judgeOwnDisk);
-    repeat(turns::endAbandoned);
-    repeat(migration::runIfDue);
-    repeat(sites::clearEnded);
-    repeat(uploads::expire);
-    repeat(seconds::send);
-    repeat(sweeper::followPurges);
-  }
-
-  private void repeat(Runnable chore) {
-    Runnable guarded =
-        () -> {
-          try {
-            chore.run();
-          } catch (RuntimeException e) {
-            LOG.debug("A chore failed, and will be tried again", e);
-          }
-        };
-    var _ = chores.scheduleWithFixedDelay(guarded, CHORE_MILLIS, CHORE_MILLIS, MILLISECONDS);
+    chores.repeat("cancelling calls", CHORES_EVERY, calls::cancelCallsToGoneNodes);
+    chores.repeat("judging its disk", CHORES_EVERY, stalls::judgeOwnDisk);
+    chores.repeat("ending a build", CHORES_EVERY, turns::endAbandoned);
+    chores.repeat("migrating", CHORES_EVERY, migration::runIfDue);
+    chores.repeat("clearing a build's files", CHORES_EVERY, sites::clearEnded);
+    chores.repeat("expiring uploads", CHORES_EVERY, uploads::expire);
+    chores.repeat("copying uploads", CHORES_EVERY, seconds::send);
+    chores.repeat("following a purge", CHORES_EVERY, sweeper::followPurges);
   }
 
   public BindableService service() {
@@ -224,6 +204,11 @@ public final class Loads implements AutoCloseable {
     return lines;
   }
 
+  /** What is wrong with this node, each to follow its name. */
+  public List<String> problems() {
+    return Stream.concat(stalls.problem().stream(), chores.problems().stream()).toList();
+  }
+
   public void discard(List<String> uploads) {
     holders.discard(uploads.stream().map(Receipts::parse).toList(), false);
   }
@@ -255,7 +240,7 @@ public final class Loads implements AutoCloseable {
 
   @Override
   public void close() {
-    chores.shutdownNow();
+    chores.close();
     uploadQueue.close();
     seconds.close();
     workers.close();

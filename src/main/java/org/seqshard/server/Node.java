@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import org.seqshard.cluster.net.RpcServer;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.cluster.replica.FileService;
+import org.seqshard.common.Chores;
 import org.seqshard.common.Disk;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.index.store.FileStore;
@@ -108,7 +108,7 @@ public final class Node implements Closeable {
     loads = new Loads(catalog, peers, store, folder.resolve("uploads"), copies);
     parts.register(loads::close);
     upkeep =
-        new Upkeep(catalog, store, copies, loads.turns(), shard::busyNanos, InstantSource.system());
+        new Upkeep(catalog, store, copies, loads.turns(), shard::busyNanos, Chores.STEADY_CLOCK);
     parts.register(upkeep::close);
     var gateway = new Gateway(catalog, peers, shard);
     var engines = new Engines(gateway, emptied(folder.resolve("spill")));
@@ -124,7 +124,8 @@ public final class Node implements Closeable {
             catalog,
             peers,
             admission,
-            () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList());
+            () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList(),
+            () -> Stream.concat(loads.problems().stream(), upkeep.problems().stream()).toList());
 
     List<BindableService> services = new ArrayList<>(catalog.services());
     services.addAll(

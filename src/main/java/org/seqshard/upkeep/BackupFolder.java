@@ -2,14 +2,19 @@ package org.seqshard.upkeep;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.collect.Maps;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,12 +31,11 @@ import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.FileRef;
-import org.seqshard.wire.SampleRecord;
 
 /**
  * A backup on disk. {@code files} has the ranges' files and a length-delimited BackupManifest, each
  * named by its content. {@code backup.json} names the manifest and is written last, so the folder
- * holds its earlier backup whole until the next one is.
+ * holds its earlier backup whole until the next one is. A writer locks {@code README}.
  */
 public record BackupFolder(Path folder) {
   private static final String MARK = "A seqshard backup. It is whole if backup.json is here.\n";
@@ -44,82 +48,153 @@ public record BackupFolder(Path folder) {
     return Files.exists(labelPath());
   }
 
-  /** The names of the sound files here, from an earlier backup or an unfinished one. */
-  public Set<String> soundFiles() throws IOException {
-    FileStore store = store();
-    Set<String> sound = new HashSet<>();
-    for (String name : store.names()) {
-      if (earnsName(store.path(name))) {
-        sound.add(name);
-      }
+  /** Takes the folder for one backup. Throws CONFLICT while another, or a restore, has it. */
+  public Writer write() throws IOException {
+    if (Files.isRegularFile(folder)) {
+      throw new SeqshardException(ErrorCode.BAD_INPUT, folder + " is a file. Give a folder.");
     }
-    return sound;
+    if (!Files.exists(markPath())) {
+      requireEmpty();
+      OwnerOnly.open(markPath()).close();
+    }
+    var mark = FileChannel.open(markPath(), READ, WRITE);
+    try {
+      requireLock(mark, false);
+      requireMark(mark);
+      return new Writer(mark, FileStore.durable(filesPath()));
+    } catch (IOException | RuntimeException e) {
+      mark.close();
+      throw e;
+    }
+  }
+
+  /** Keeps backups out of the folder until it is closed. The folder is only read. */
+  public Closeable keepAsItIs() throws IOException {
+    if (!Files.isRegularFile(markPath())) {
+      return () -> {};
+    }
+    var mark = FileChannel.open(markPath());
+    try {
+      requireLock(mark, true);
+    } catch (IOException _) {
+      // A file system without locks, on which no backup can run either.
+    } catch (RuntimeException e) {
+      mark.close();
+      throw e;
+    }
+    return mark;
+  }
+
+  private void requireLock(FileChannel mark, boolean shared) throws IOException {
+    try {
+      if (mark.tryLock(0, Long.MAX_VALUE, shared) != null) {
+        return;
+      }
+    } catch (OverlappingFileLockException _) {
+      // This process has it.
+    }
+    throw new SeqshardException(
+        ErrorCode.CONFLICT,
+        "Another backup or restore is using " + folder + ". Nothing was changed. Wait for it.");
   }
 
   /**
-   * Reads a {@link BackupStream} that leaves out the files that were sound. It replaces only a
-   * backup of the same cluster, and none of a later version.
+   * Someone else's {@code files} folder, a node's above all, must never be tidied as a backup. The
+   * mark is read through the locked channel, since closing any other would end the lock.
    */
-  public Label receive(InputStream in, Set<String> sound) throws IOException {
-    FileStore store = store();
-    BackupManifest manifest = BackupStream.readManifest(in);
-    if (holdsBackup()) {
-      requireSuccessor(manifest);
+  private void requireMark(FileChannel mark) throws IOException {
+    byte[] found = Channels.newInputStream(mark).readNBytes(MARK.length() + 1);
+    if (found.length == 0) {
+      requireEmpty();
+      mark.write(ISO_8859_1.encode(MARK));
+      mark.force(true);
+    } else if (!new String(found, ISO_8859_1).equals(MARK)) {
+      throw foreign();
     }
-    Set<String> kept = new HashSet<>();
-    long bytes = 0;
-    for (FileRef file : files(manifest)) {
-      bytes += file.getBytes();
-      if (kept.add(file.getName()) && !sound.contains(file.getName())) {
-        BackupStream.readFile(in, file, store);
+  }
+
+  private void requireEmpty() throws IOException {
+    try (var entries = Files.list(OwnerOnly.folder(folder))) {
+      if (entries.anyMatch(entry -> !entry.endsWith("lost+found") && !entry.equals(markPath()))) {
+        throw foreign();
       }
     }
-    var label =
-        new Label(
-            manifest.getVersion(),
-            manifest.getSamplesCount(),
-            bytes,
-            put(manifest, store),
-            cluster(manifest));
-    kept.add(label.manifest);
-    OwnerOnly.write(labelPath(), new String(Json.write(label), UTF_8) + "\n");
-    store.names().stream().filter(name -> !kept.contains(name)).forEach(store::delete);
-    return label;
+  }
+
+  private SeqshardException foreign() {
+    return new SeqshardException(
+        ErrorCode.BAD_INPUT, folder + " holds other files. Give a new or empty folder.");
+  }
+
+  /** The folder, locked. What it finds there stays true until it is closed. */
+  public final class Writer implements Closeable {
+    private final FileChannel lock;
+    private final FileStore store;
+    private final Set<String> sound = new HashSet<>();
+
+    private Writer(FileChannel lock, FileStore store) {
+      this.lock = lock;
+      this.store = store;
+    }
+
+    /** Finds the sound files here, from an earlier backup or an unfinished one. */
+    public Set<String> soundFiles() throws IOException {
+      for (String name : store.names()) {
+        if (earnsName(store.path(name))) {
+          sound.add(name);
+        }
+      }
+      return Set.copyOf(sound);
+    }
+
+    /**
+     * Reads a {@link BackupStream} that leaves out the files that were found sound. It replaces
+     * only a backup of the same cluster, and none of a later version.
+     */
+    public Label receive(InputStream in) throws IOException {
+      BackupManifest manifest = BackupStream.readManifest(in);
+      if (holdsBackup()) {
+        requireSuccessor(manifest);
+      }
+      Set<String> kept = new HashSet<>();
+      long bytes = 0;
+      for (FileRef file : files(manifest)) {
+        bytes += file.getBytes();
+        if (kept.add(file.getName()) && !sound.contains(file.getName())) {
+          BackupStream.readFile(in, file, store);
+        }
+      }
+      var label =
+          new Label(
+              manifest.getVersion(),
+              manifest.getSamplesCount(),
+              bytes,
+              put(manifest, store),
+              cluster(manifest));
+      kept.add(label.manifest);
+      OwnerOnly.write(labelPath(), new String(Json.write(label), UTF_8) + "\n");
+      store.names().stream().filter(name -> !kept.contains(name)).forEach(store::delete);
+      return label;
+    }
+
+    @Override
+    public void close() throws IOException {
+      lock.close();
+    }
   }
 
   private void requireSuccessor(BackupManifest next) throws IOException {
     Label label = label();
-    boolean sameCluster =
-        label.cluster == null
-            ? descends(next, manifest(label))
-            : label.cluster.equals(cluster(next));
-    if (!sameCluster) {
+    if (label.cluster == null) {
+      throw refusal("a backup of release 0.1.0, which does not say what cluster it is of");
+    }
+    if (!label.cluster.equals(cluster(next))) {
       throw refusal("a backup of another cluster");
     }
     if (next.getVersion() < label.version) {
       throw refusal(
           "version %d, which is later than %d".formatted(label.version, next.getVersion()));
     }
-  }
-
-  /**
-   * A cluster gives an id to one genome for good, so the samples that both have tell them apart.
-   */
-  private static boolean descends(BackupManifest later, BackupManifest earlier) {
-    var byId = Maps.uniqueIndex(earlier.getSamplesList(), SampleRecord::getId);
-    boolean shared = false;
-    for (SampleRecord sample : later.getSamplesList()) {
-      SampleRecord before = byId.get(sample.getId());
-      if (before != null) {
-        if (!before.getName().equals(sample.getName())
-            || !before.getDigest().equals(sample.getDigest())
-            || before.getAddedVersion() != sample.getAddedVersion()) {
-          return false;
-        }
-        shared = true;
-      }
-    }
-    return shared && later.getNextSampleId() >= earlier.getNextSampleId();
   }
 
   private SeqshardException refusal(String held) {
@@ -146,7 +221,7 @@ public record BackupFolder(Path folder) {
     }
   }
 
-  /** The backup as a {@link BackupStream}. The folder is only read. */
+  /** The backup as a {@link BackupStream}. See also {@link #keepAsItIs}. */
   public ByteSource stream() throws IOException {
     if (!holdsBackup()) {
       throw new SeqshardException(
@@ -187,22 +262,8 @@ public record BackupFolder(Path folder) {
     return manifest.getRangesList().stream().flatMap(r -> r.getFilesList().stream()).toList();
   }
 
-  /** Someone else's {@code files} folder, a node's above all, must never be tidied as a backup. */
-  private FileStore store() throws IOException {
-    if (Files.isRegularFile(folder)) {
-      throw new SeqshardException(ErrorCode.BAD_INPUT, folder + " is a file. Give a folder.");
-    }
-    Path mark = folder.resolve("README");
-    if (!Files.exists(mark) || !Files.readString(mark, ISO_8859_1).equals(MARK)) {
-      try (var entries = Files.list(OwnerOnly.folder(folder))) {
-        if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
-          throw new SeqshardException(
-              ErrorCode.BAD_INPUT, folder + " holds other files. Give a new or empty folder.");
-        }
-      }
-      OwnerOnly.write(mark, MARK);
-    }
-    return FileStore.durable(filesPath());
+  private Path markPath() {
+    return folder.resolve("README");
   }
 
   private Path filesPath() {

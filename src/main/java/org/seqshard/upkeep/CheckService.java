@@ -41,7 +41,7 @@ public final class CheckService extends CheckerGrpc.CheckerImplBase {
   private CheckReply check(CheckRequest request) {
     var reply = CheckReply.newBuilder();
     for (Range range : request.getRangesList()) {
-      for (String problem : problems(range, request.getSamplesList())) {
+      for (String problem : problemsOrFailure(range, request.getSamplesList())) {
         reply.addProblems("Range %d: %s".formatted(range.getId(), problem));
       }
     }
@@ -50,6 +50,15 @@ public final class CheckService extends CheckerGrpc.CheckerImplBase {
       range.getFilesList().forEach(file -> leftovers.remove(file.getName()));
     }
     return reply.setLeftoverFiles(leftovers.size()).build();
+  }
+
+  /** One range that cannot be read must not keep the others from being checked. */
+  private List<String> problemsOrFailure(Range range, List<Integer> samples) {
+    try {
+      return problems(range, samples);
+    } catch (RuntimeException | InternalError e) {
+      return List.of("It could not be read: " + e);
+    }
   }
 
   private List<String> problems(Range range, List<Integer> samples) {

@@ -29,8 +29,12 @@ import org.seqshard.wire.FileRef;
  *   <li>It is deleted, once no pin in the cluster is older than the seal.
  * </ol>
  *
- * A new claim or a new write starts it afresh. Clocks only decide when the fence is raised: a node
- * that is paused, or has an old catalog, deletes later but never wrongly. Not thread-safe.
+ * <p>All that trusts the catalog, so two rules stand above it, for a catalog that is wrong: nothing
+ * is deleted while any range has no live replica, and {@link LostVersions} keeps the files of a
+ * version that has vanished.
+ *
+ * <p>A new claim or a new write starts it afresh. Clocks only decide when the fence is raised: a
+ * node that is paused, or has an old catalog, deletes later but never wrongly. Not thread-safe.
  */
 final class CleanUp {
   /** The fence stays at least this far behind, so that it rarely refuses a command. */
@@ -44,6 +48,7 @@ final class CleanUp {
   private final Surveyor surveyor;
   private final InstantSource clock;
   private final Unmapper unmapper;
+  private final LostVersions lostVersions;
   private Map<String, Spare> spares = Map.of();
   private Instant notedAt;
   private long notedIndex;
@@ -60,6 +65,7 @@ final class CleanUp {
     this.surveyor = surveyor;
     this.clock = clock;
     this.unmapper = new Unmapper(store, clock);
+    this.lostVersions = new LostVersions(store);
     this.notedAt = clock.instant();
   }
 
@@ -72,6 +78,10 @@ final class CleanUp {
         .survey()
         .ifPresent(
             survey -> {
+              lostVersions.follow(survey.state());
+              if (survey.concerns().stream().anyMatch(range -> survey.live(range).isEmpty())) {
+                written.clear();
+              }
               written.keySet().removeAll(needed(survey));
               sweep(survey.state(), written);
               raiseFence(survey.state());

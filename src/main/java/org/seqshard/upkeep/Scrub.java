@@ -69,7 +69,7 @@ final class Scrub {
       try {
         store.verify(file);
       } catch (SeqshardException e) {
-        LOG.debug("Merged away since the round began, or damaged and now deleted", e);
+        LOG.debug("Merged away since the round began, or damaged and now to be replaced", e);
       }
     }
   }

@@ -54,14 +54,15 @@ final class Tasks {
       work.run();
       failures.remove(range.getId());
       LOG.debug("Done {}", what);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | InternalError e) {
+      // An InternalError is how a failed read of a mapped file shows.
       fail(range.getId(), what, e);
     } finally {
       running.remove(range.getId());
     }
   }
 
-  private void fail(int range, String what, RuntimeException cause) {
+  private void fail(int range, String what, Throwable cause) {
     Instant now = clock.instant();
     failures.values().removeIf(old -> now.isAfter(old.restsUntil.plus(FORGOTTEN_AFTER)));
     Failure before = failures.get(range);

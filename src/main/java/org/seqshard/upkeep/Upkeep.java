@@ -1,11 +1,9 @@
 package org.seqshard.upkeep;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,22 +16,19 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
+import org.seqshard.common.Chores;
 import org.seqshard.common.Foreground;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.wire.Command;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One node's background work. A long merge holds up neither repairs nor clean-up. */
 public final class Upkeep implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(500);
   private static final Duration TIDY_EVERY = Duration.ofSeconds(2);
   private static final int REST_TO_WORK = 200;
   private static final Duration LONGEST_REST = Duration.ofSeconds(4);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-  private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
 
   /** One more than the cores that merges may use, since each also waits for its copies. */
   private static final int REWRITE_THREADS = 1 + Math.ceilDiv(Foreground.BULK_THREADS, 2);
@@ -50,8 +45,7 @@ public final class Upkeep implements AutoCloseable {
   private final Arrivals arrivals;
   private final Scrub scrub;
   private final CleanUp cleanUp;
-  private final List<Thread> threads = new ArrayList<>();
-  private volatile boolean closed;
+  private final Chores chores;
 
   /**
    * Does nothing until it is started.
@@ -71,6 +65,7 @@ public final class Upkeep implements AutoCloseable {
     var rewriting = new Tasks(clock);
     var replacing = new Tasks(clock);
     this.catalog = catalog;
+    this.chores = new Chores(clock);
     this.surveyor = new Surveyor(catalog);
     this.tasks = List.of(copying, fetching, rewriting, replacing);
     this.repairs = new Repairs(holders, copying);
@@ -89,20 +84,27 @@ public final class Upkeep implements AutoCloseable {
   }
 
   public void start() {
-    repeat("assign", Thread.NORM_PRIORITY, LOOK_EVERY, this::assign);
-    repeat("repair", Thread.NORM_PRIORITY, LOOK_EVERY, this::repair);
+    repeat("assigning ranges", Thread.NORM_PRIORITY, LOOK_EVERY, this::assign);
+    repeat("repairing", Thread.NORM_PRIORITY, LOOK_EVERY, this::repair);
     // Merges and splits get the time that queries leave.
     for (int i = 0; i < REWRITE_THREADS; i++) {
       repeat(
-          "rewrite", Thread.MIN_PRIORITY, LOOK_EVERY.multipliedBy(i + 1), () -> rewrite(splitEnds));
+          "merging and splitting",
+          Thread.MIN_PRIORITY,
+          LOOK_EVERY.multipliedBy(i + 1),
+          () -> rewrite(splitEnds));
     }
-    repeat("arrivals", Thread.MIN_PRIORITY + 1, LOOK_EVERY, this::readArrivals);
-    repeat("tidy", Thread.NORM_PRIORITY, TIDY_EVERY, this::tidy);
+    repeat("reading new files", Thread.MIN_PRIORITY + 1, LOOK_EVERY, this::readArrivals);
+    repeat("scrubbing and cleaning up", Thread.NORM_PRIORITY, TIDY_EVERY, this::tidy);
   }
 
   /** What this node is doing now, and what keeps failing. */
   public List<String> tasks() {
     return tasks.stream().flatMap(kind -> kind.describe().stream()).toList();
+  }
+
+  public List<String> problems() {
+    return chores.problems();
   }
 
   /** Like the other duties, takes one step and says whether another may be due at once. */
@@ -148,27 +150,25 @@ public final class Upkeep implements AutoCloseable {
   }
 
   boolean tidy() {
-    surveyor.survey().ifPresent(scrub::step);
-    cleanUp.step();
+    try {
+      surveyor.survey().ifPresent(scrub::step);
+    } finally {
+      cleanUp.step();
+    }
     return false;
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   private void repeat(String name, int priority, Duration pause, BooleanSupplier step) {
-    Runnable loop =
+    chores.repeat(
+        name,
+        priority,
+        pause,
         () -> {
-          try {
-            while (!closed) {
-              long before = THREADS.getCurrentThreadCpuTime();
-              if (!survive(step)) {
-                Thread.sleep(pause.plus(rest(THREADS.getCurrentThreadCpuTime() - before)));
-              }
-            }
-          } catch (InterruptedException _) {
-            // The node is stopping.
-          }
-        };
-    threads.add(Thread.ofPlatform().daemon().priority(priority).name("upkeep-" + name).start(loop));
+          long before = THREADS.getCurrentThreadCpuTime();
+          return step.getAsBoolean()
+              ? Duration.ZERO
+              : pause.plus(rest(THREADS.getCurrentThreadCpuTime() - before));
+        });
   }
 
   /** With hundreds of nodes, finding that nothing is due would take a share of the core. */
@@ -178,21 +178,9 @@ public final class Upkeep implements AutoCloseable {
         : Duration.ZERO;
   }
 
-  private static boolean survive(BooleanSupplier step) {
-    try {
-      return step.getAsBoolean();
-    } catch (RuntimeException | InternalError e) {
-      // An InternalError is how a failed read of a mapped file shows.
-      LOG.warn("A step of upkeep failed, and will be tried again", e);
-      return false;
-    }
-  }
-
   @Override
   public void close() {
-    closed = true;
     splitEnds.shutdownNow();
-    threads.forEach(Thread::interrupt);
-    threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_WITHIN));
+    chores.close();
   }
 }

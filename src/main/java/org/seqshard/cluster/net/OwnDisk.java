@@ -4,6 +4,7 @@ package org.seqshard.cluster.net;
 public final class OwnDisk {
   private volatile int silentSeconds;
   private volatile boolean stalled;
+  private volatile boolean silenceShared;
 
   /** How long a probe of the disk has been unanswered. */
   public int silentSeconds() {
@@ -21,5 +22,14 @@ public final class OwnDisk {
 
   public void setStalled(boolean stalled) {
     this.stalled = stalled;
+  }
+
+  /** Whether other nodes' disks are silent too, so that ending this node would not help. */
+  public boolean isSilenceShared() {
+    return silenceShared;
+  }
+
+  public void setSilenceShared(boolean shared) {
+    silenceShared = shared;
   }
 }

@@ -1,10 +1,12 @@
 package org.seqshard.index.store;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.DiskCheck.Verdict;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 import org.slf4j.Logger;
@@ -23,14 +26,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A folder of immutable files. A file is checked whole before anything but a query uses it, and one
- * found damaged is deleted, so that to everything else damage looks like absence. Thread-safe.
+ * found damaged looks absent. It stays until a sound copy takes its name: the fault may pass, and
+ * there may be no other copy. Thread-safe.
  */
 public final class FileStore {
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{32}");
 
+  /** How long a damaged file is spared another reading. */
+  private static final Duration FLAW_STANDS = Duration.ofSeconds(5);
+
   private final Path folder;
-  private final boolean durable;
+  private final @Nullable FolderSync durable;
+  private final DiskCheck diskCheck;
   private final Map<String, Opening> openings = new ConcurrentHashMap<>();
   private final List<Runnable> releases = new CopyOnWriteArrayList<>();
 
@@ -38,6 +46,7 @@ public final class FileStore {
   private static final class Opening {
     final StoredFile file;
     volatile boolean checked;
+    volatile @Nullable Flaw flaw;
     private @Nullable StoredFile scattered;
 
     Opening(StoredFile file) {
@@ -52,21 +61,24 @@ public final class FileStore {
     }
   }
 
+  private record Flaw(String message, Stopwatch age) {}
+
   private interface Mapper {
     StoredFile map() throws IOException;
   }
 
   /** A store whose files are synced before they get their names. */
   public static FileStore durable(Path folder) {
-    return new FileStore(folder, true);
+    return new FileStore(folder, new FolderSync(folder), new DiskCheck());
   }
 
   /** A store for files that a crash may lose. */
   public static FileStore scratch(Path folder) {
-    return new FileStore(folder, false);
+    return new FileStore(folder, null, new DiskCheck());
   }
 
-  private FileStore(Path folder, boolean durable) {
+  FileStore(Path folder, @Nullable FolderSync durable, DiskCheck diskCheck) {
+    this.diskCheck = diskCheck;
     this.folder = folder;
     this.durable = durable;
     try {
@@ -76,10 +88,9 @@ public final class FileStore {
           Files.delete(path);
         }
       }
-      if (durable) {
+      if (durable != null) {
         // The folder may be new, and the last run may have died between a rename and its sync.
-        Disk.sync(folder);
-        Disk.sync(folder.resolve(".."));
+        Disk.syncWithParents(folder);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -88,6 +99,11 @@ public final class FileStore {
 
   public Path folder() {
     return folder;
+  }
+
+  /** Where files are kept that the catalog should name, and does not. It need not exist. */
+  public Path setAsideFolder() {
+    return folder.resolveSibling("set-aside");
   }
 
   public FileOutput create(FileKind kind) {
@@ -101,7 +117,7 @@ public final class FileStore {
 
   /** The file, checked. Throws UNAVAILABLE if it is absent or damaged. */
   public StoredFile open(FileRef ref) {
-    return checked(ref).orElseGet(() -> verify(ref, false));
+    return checked(ref).orElseGet(() -> verifyUnlessFlawed(ref, false));
   }
 
   private Optional<StoredFile> checked(FileRef ref) {
@@ -119,11 +135,13 @@ public final class FileStore {
    * only if there is a sign of damage. Throws as {@link #open} does.
    */
   public StoredFile openScattered(FileRef ref) {
-    StoredFile file = opening(ref).scattered();
-    if (!file.untouched()
+    Opening opening = opening(ref);
+    StoredFile file = opening.scattered();
+    if (opening.flaw != null
+        || !file.untouched()
         || file.frameDamage().isPresent()
         || file.formatVersion() != FileFormat.VERSION) {
-      verify(ref, false);
+      verifyUnlessFlawed(ref, false);
       file = opening(ref).scattered();
       if (file.isReleasedFormat()) {
         throw new SeqshardException(
@@ -153,28 +171,42 @@ public final class FileStore {
     } catch (NoSuchFileException e) {
       throw new SeqshardException(ErrorCode.UNAVAILABLE, "No file " + ref.getName() + " here.", e);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE, "File " + ref.getName() + " cannot be opened: " + e, e);
     }
   }
 
   /** Like {@link #open}, but reads the whole file from the disk even if it was checked before. */
   public StoredFile verify(FileRef ref) {
-    return verify(ref, true);
+    return verify(present(ref), true);
   }
 
-  private StoredFile verify(FileRef ref, boolean pastCache) {
+  private Opening present(FileRef ref) {
     openings.computeIfPresent(
         ref.getName(), (_, old) -> old.file.ref().equals(ref) && old.file.untouched() ? old : null);
-    Opening opening = opening(ref);
+    return opening(ref);
+  }
+
+  private StoredFile verifyUnlessFlawed(FileRef ref, boolean pastCache) {
+    Opening opening = present(ref);
+    Flaw flaw = opening.flaw;
+    if (flaw != null && flaw.age.elapsed().compareTo(FLAW_STANDS) < 0) {
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, flaw.message);
+    }
+    return verify(opening, pastCache);
+  }
+
+  private StoredFile verify(Opening opening, boolean pastCache) {
     StoredFile file = opening.file;
-    Optional<String> damage =
-        pastCache && DiskCheck.passes(path(ref.getName()))
-            ? opening.scattered().frameDamage()
-            : file.damage();
+    FileRef ref = file.ref();
+    Optional<String> damage = damage(opening, pastCache);
     if (damage.isPresent()) {
       String message = "File " + path(ref.getName()) + " is damaged: " + damage.get() + ".";
-      LOG.warn("{}", message);
-      delete(ref.getName());
+      if (opening.flaw == null) {
+        LOG.warn("{}", message);
+      }
+      opening.flaw = new Flaw(message, Stopwatch.createStarted());
+      opening.checked = false;
       throw new SeqshardException(ErrorCode.UNAVAILABLE, message);
     }
     if (file.formatVersion() != FileFormat.VERSION && !file.isReleasedFormat()) {
@@ -183,14 +215,46 @@ public final class FileStore {
           "File %s has format %d, and this program reads format %d. Use a release that reads it."
               .formatted(path(ref.getName()), file.formatVersion(), FileFormat.VERSION));
     }
+    requireSynced(ref.getName());
+    opening.flaw = null;
     opening.checked = true;
     return file;
+  }
+
+  /** A file that has failed before must pass both on the disk and in the cache. */
+  private Optional<String> damage(Opening opening, boolean pastCache) {
+    StoredFile file = opening.file;
+    boolean failedBefore = opening.flaw != null;
+    try {
+      if (!pastCache && !failedBefore) {
+        return file.damage();
+      }
+      return switch (diskCheck.of(path(file.ref().getName()))) {
+        case Verdict.Sound() -> failedBefore ? file.damage() : opening.scattered().frameDamage();
+        case Verdict.Damaged(String how) -> Optional.of(how);
+        case Verdict.Unknown() -> file.damage();
+      };
+    } catch (InternalError _) {
+      // That is how a failed read of a mapped file shows.
+      return Optional.of("it cannot be read");
+    }
+  }
+
+  private void requireSynced(String name) {
+    try {
+      if (durable != null) {
+        durable.require(name);
+      }
+    } catch (IOException e) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE, "File " + path(name) + " cannot be synced: " + e, e);
+    }
   }
 
   /** Whether {@link #open} would succeed. A file that is yet to be checked stays uncached. */
   public boolean holds(FileRef ref) {
     try {
-      var _ = checked(ref).orElseGet(() -> verify(ref));
+      var _ = checked(ref).orElseGet(() -> verifyUnlessFlawed(ref, true));
       return true;
     } catch (SeqshardException _) {
       return false;

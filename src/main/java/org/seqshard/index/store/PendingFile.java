@@ -13,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import org.seqshard.common.Disk;
+import org.jspecify.annotations.Nullable;
 
 /** Raw bytes on their way to becoming a stored file. Closing it unpublished leaves nothing. */
 public final class PendingFile implements AutoCloseable {
@@ -21,12 +21,13 @@ public final class PendingFile implements AutoCloseable {
   private static final int STEP_BYTES = 1 << 18;
 
   private final Path folder;
-  private final boolean durable;
+  private final @Nullable FolderSync durable;
   private final Path path;
   private final FileChannel channel;
   private final Hasher digest = FileFormat.DIGEST.newHasher();
 
-  PendingFile(Path folder, boolean durable) {
+  /** Without a FolderSync, nothing is synced. */
+  PendingFile(Path folder, @Nullable FolderSync durable) {
     this.folder = folder;
     this.durable = durable;
     try {
@@ -65,12 +66,15 @@ public final class PendingFile implements AutoCloseable {
     try {
       // File times are coarse. Backdated, the file shows a write that follows within one tick.
       Files.setLastModifiedTime(path, FileTime.from(Instant.now().minusSeconds(1)));
-      if (durable) {
+      if (durable != null) {
         channel.force(true);
+        durable.expect(name);
       }
       Files.move(path, folder.resolve(name), ATOMIC_MOVE);
-      if (durable) {
-        Disk.sync(folder);
+      if (durable != null) {
+        // Another writer of the same content may have settled the name before this rename.
+        durable.expect(name);
+        durable.require(name);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -17,6 +17,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
+import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.DiskReport;
 import org.seqshard.wire.DiskRequest;
@@ -29,6 +30,8 @@ import org.seqshard.wire.IngestGrpc;
 public final class Stalls {
   public static final int AFTER_SECONDS = 4;
 
+  private static final int REPORTED_AFTER_SECONDS = 10;
+  private static final int COMPARED_DISKS = 8;
   private static final Duration BELIEVED_FOR = Duration.ofSeconds(10);
 
   private final Catalog catalog;
@@ -60,14 +63,36 @@ public final class Stalls {
   public void judgeOwnDisk() {
     OwnDisk disk = peers.ownDisk();
     disk.setStalled(disk.silentSeconds() >= AFTER_SECONDS && (disk.isStalled() || othersCanDo()));
+    disk.setSilenceShared(disk.silentSeconds() >= AFTER_SECONDS && othersAreSilent());
+  }
+
+  public Optional<String> problem() {
+    int seconds = peers.ownDisk().silentSeconds();
+    return seconds < REPORTED_AFTER_SECONDS
+        ? Optional.empty()
+        : Optional.of("has not been able to write to its disk for " + seconds + " s.");
+  }
+
+  /** Those that seem down are asked too: with their disks the voters may have stopped. */
+  private boolean othersAreSilent() {
+    List<DiskReport> disks =
+        InParallel.sideBySide(othersByLot().limit(COMPARED_DISKS).toList(), this::ask).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    long silent = disks.stream().filter(disk -> disk.getSilentSeconds() >= AFTER_SECONDS).count();
+    return silent > 0 && 2 * silent >= disks.size();
+  }
+
+  private Stream<String> othersByLot() {
+    List<String> others = new ArrayList<>(catalog.current().nodes().keySet());
+    others.remove(catalog.self().getNode());
+    Collections.shuffle(others);
+    return others.stream();
   }
 
   private boolean othersCanDo() {
-    CatalogState state = catalog.current();
-    List<String> others = new ArrayList<>(state.nodes().keySet());
-    others.removeIf(node -> node.equals(catalog.self().getNode()) || !catalog.isUp(node));
-    Collections.shuffle(others);
-    int needed = Math.max(2, state.settings().getMinCopies());
+    List<String> others = othersByLot().filter(catalog::isUp).toList();
+    int needed = Math.max(2, catalog.current().settings().getMinCopies());
     return others.size() >= needed
         && others.stream()
             .limit(needed)

@@ -26,13 +26,19 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   private final Peers peers;
   private final Admission admission;
   private final Supplier<List<String>> tasks;
+  private final Supplier<List<String>> problems;
 
   public Activities(
-      Catalog catalog, Peers peers, Admission admission, Supplier<List<String>> tasks) {
+      Catalog catalog,
+      Peers peers,
+      Admission admission,
+      Supplier<List<String>> tasks,
+      Supplier<List<String>> problems) {
     this.catalog = catalog;
     this.peers = peers;
     this.admission = admission;
     this.tasks = tasks;
+    this.problems = problems;
   }
 
   /** The reports of the nodes that answer, by name. */
@@ -77,7 +83,8 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   }
 
   private ActivityReport reportNow() {
-    var report = ActivityReport.newBuilder().addAllTasks(tasks.get());
+    var report =
+        ActivityReport.newBuilder().addAllTasks(tasks.get()).addAllProblems(problems.get());
     for (LaneTicket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()

@@ -84,6 +84,13 @@ public record ClusterStatus(
         (node, report) -> report.getTasksList().forEach(t -> tasks.add(new Task(node, t))));
     List<SampleRecord> samples = state.dataset().samples();
     int copies = state.settings().getMinCopies();
+    List<String> problems = problems(nodes, ranges, copies, quorum);
+    if (state.awaitsMigration()) {
+      problems.add("No query is answered until the files of an earlier release are rewritten.");
+    }
+    reports.forEach(
+        (node, report) ->
+            report.getProblemsList().forEach(p -> problems.add("Node " + node + " " + p)));
     return new ClusterStatus(
         state.version(),
         samples.size(),
@@ -92,7 +99,7 @@ public record ClusterStatus(
         nodes,
         ranges,
         tasks,
-        problems(nodes, ranges, copies, quorum));
+        problems);
   }
 
   static Range describe(org.seqshard.wire.Range range, Predicate<String> isUp) {

@@ -2,7 +2,6 @@ package org.seqshard.tools.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
@@ -38,15 +37,16 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var folder = new BackupFolder(path);
-    if (!update && folder.holdsBackup()) {
-      throw new SeqshardException(
-          ErrorCode.CONFLICT, path + " holds a backup. Give --update to replace it.");
-    }
-    try (Client client = connection.open()) {
-      Set<String> sound = folder.soundFiles();
-      Call call = Call.post("/v1/backup", new BackupRequest(sound)).with("version", version);
+    try (Client client = connection.open();
+        var writer = folder.write()) {
+      if (!update && folder.holdsBackup()) {
+        throw new SeqshardException(
+            ErrorCode.CONFLICT, path + " holds a backup. Give --update to replace it.");
+      }
+      Call call =
+          Call.post("/v1/backup", new BackupRequest(writer.soundFiles())).with("version", version);
       try (Answer answer = client.send(call)) {
-        BackupFolder.Label label = folder.receive(answer.body(), sound);
+        BackupFolder.Label label = writer.receive(answer.body());
         System.out.printf("%,d samples, %,d bytes%n", label.samples(), label.bytes());
         System.out.println("version " + label.version());
       } catch (IOException e) {

@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Ends a node whose disk hangs. It would still answer pings, and so hold up some queries for ever.
- * The cluster does without a dead one.
+ * Ends a node whose disk hangs or keeps failing. It would still answer pings, and so count as a
+ * copy and hold up some queries for ever. The cluster does without a dead one, but not without all
+ * of them, so storage that fails many nodes at once ends none.
  */
 final class HungDisk {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -31,7 +32,7 @@ final class HungDisk {
   }
 
   private static void haltIfHung(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp) {
-    while (disk.tick()) {
+    while (disk.tick(own.isSilenceShared())) {
       own.setSilentSeconds(disk.silentTicks());
       sleepUninterruptibly(TICK);
     }
@@ -45,7 +46,7 @@ final class HungDisk {
 
   private static void report(Path folder) {
     LOG.error(
-        "The disk of {} has not answered for {} s, so this node ends. Start it again once the disk works.",
+        "The disk of {} has hung or failed for {} s, so this node ends. Start it again once the disk works.",
         folder,
         HUNG_SECONDS);
   }

@@ -24,9 +24,11 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ByteSource backup = new BackupFolder(path).stream();
-    var call = new Call("POST", "/v1/restore", BodyPublishers.ofInputStream(() -> open(backup)));
-    try (Client client = connection.open()) {
+    var folder = new BackupFolder(path);
+    try (var _ = folder.keepAsItIs();
+        Client client = connection.open()) {
+      ByteSource backup = folder.stream();
+      var call = new Call("POST", "/v1/restore", BodyPublishers.ofInputStream(() -> open(backup)));
       System.out.println("version " + client.send(call).json(Restored.class).version());
     }
     return ExitCode.OK;

@@ -65,6 +65,11 @@ public final class MemoryCatalog {
     return state;
   }
 
+  /** As a catalog that has gone back, or is wrong in another way. */
+  public synchronized void replace(CatalogState wrong) {
+    state = wrong;
+  }
+
   public synchronized void setDownFor(String node, Duration duration) {
     down.put(node, duration);
   }

@@ -17,13 +17,12 @@ import org.seqshard.upkeep.BackupFolder;
 public record Backup(Path folder) {
   /** Runs {@code meanwhile} once the transfer has begun, and reads it only afterwards. */
   public void take(Client client, int node, Runnable meanwhile) {
-    var backup = new BackupFolder(folder);
-    try {
+    try (var backup = new BackupFolder(folder).write()) {
       Set<String> sound = backup.soundFiles();
       Call call = Call.post("/v1/backup", new BackupRequest(sound));
       try (Answer answer = client.send(client.nodes().get(node), call)) {
         meanwhile.run();
-        backup.receive(answer.body(), sound);
+        backup.receive(answer.body());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

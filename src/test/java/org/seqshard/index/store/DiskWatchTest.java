@@ -3,24 +3,53 @@ package org.seqshard.index.store;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.Patience;
 
 class DiskWatchTest {
   @Test
   void diskCountsAsHungOnlyWhileAProbeIsLongOverdue() {
     var answers = new Semaphore(0);
-    var watch = new DiskWatch(answers::acquireUninterruptibly, 30);
+    var watch =
+        new DiskWatch(
+            () -> {
+              answers.acquireUninterruptibly();
+              return true;
+            },
+            30);
 
     int ticks = 0;
-    while (watch.tick()) {
+    while (watch.tick(false)) {
       ticks++;
     }
     assertEquals(31, ticks);
 
     answers.release();
-    assertTrue(Patience.await(Duration.ofMinutes(1), watch::tick));
+    assertTrue(Patience.await(Duration.ofMinutes(1), () -> watch.tick(false)));
+  }
+
+  @Test
+  void diskThatOnlyGivesErrorsCountsAsDead(@TempDir Path folder) throws IOException {
+    // No write to a folder succeeds, even as root.
+    var watch = DiskWatch.of(Files.createDirectory(folder.resolve("probe")), 30);
+
+    assertTrue(Patience.await(Duration.ofSeconds(20), () -> !watch.tick(false)));
+  }
+
+  @Test
+  void silenceThatOtherNodesShareIsNotCounted() {
+    var watch = new DiskWatch(() -> false, 30);
+    for (int tick = 0; tick < 100; tick++) {
+      assertTrue(watch.tick(true));
+    }
+
+    assertEquals(30, Stream.generate(() -> watch.tick(false)).takeWhile(ok -> ok).count());
   }
 }

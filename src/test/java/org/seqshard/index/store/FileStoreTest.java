@@ -3,10 +3,12 @@ package org.seqshard.index.store;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -22,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.DiskCheck.Verdict;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
 
@@ -94,7 +98,7 @@ class FileStoreTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 13, 64, 150_000, 300_067})
-  void damageAfterOpeningIsNoticedAtOnceAndTheFileDropped(int offset) throws IOException {
+  void damageAfterOpeningIsNoticedAtOnce(int offset) throws IOException {
     var store = FileStore.durable(folder);
     FileRef ref = write(store);
     StoredFile file = store.open(ref);
@@ -107,7 +111,7 @@ class FileStoreTest {
     assertFalse(file.untouched());
     var error = assertThrows(SeqshardException.class, () -> store.open(ref));
     assertTrue(error.getMessage().contains(ref.getName()), error.getMessage());
-    assertFalse(store.has(ref.getName()));
+    assertFalse(store.holds(ref));
   }
 
   @ParameterizedTest
@@ -115,13 +119,13 @@ class FileStoreTest {
   void checkPastTheCacheTellsASoundFileFromADamagedOne(int offset) throws IOException {
     var store = FileStore.durable(folder);
     Path path = store.path(write(store).getName());
-    assertTrue(DiskCheck.passes(path));
+    assertInstanceOf(Verdict.Sound.class, new DiskCheck().of(path));
 
     byte[] bytes = Files.readAllBytes(path);
     bytes[offset] ^= 1;
     Files.write(path, bytes);
 
-    assertFalse(DiskCheck.passes(path));
+    assertInstanceOf(Verdict.Damaged.class, new DiskCheck().of(path));
   }
 
   @ParameterizedTest
@@ -138,7 +142,7 @@ class FileStoreTest {
   }
 
   @Test
-  void silentFlipFailsOnlyReadsOfItsBlockAndThenTheFileIsDropped() {
+  void silentFlipFailsOnlyReadsOfItsBlockAndThenTheFileIsNotHeld() {
     var store = FileStore.durable(folder);
     FileRef ref = write(store);
     StoredFile file = store.open(ref);
@@ -151,7 +155,6 @@ class FileStoreTest {
     var error = assertThrows(SeqshardException.class, () -> file.readLong(761));
     assertEquals(ErrorCode.UNAVAILABLE, error.code());
     assertFalse(store.holds(ref));
-    assertFalse(store.has(ref.getName()));
   }
 
   @Test
@@ -192,7 +195,7 @@ class FileStoreTest {
     assertThrows(SeqshardException.class, () -> file.readingAhead().readLong(1000));
     assertFalse(file.untouched());
     assertThrows(SeqshardException.class, () -> store.openScattered(ref));
-    assertFalse(store.has(ref.getName()));
+    assertFalse(store.holds(ref));
 
     write(store);
     assertArrayEquals(content(), store.openScattered(ref).readAll().toArray(FileFormat.BYTE));
@@ -209,11 +212,90 @@ class FileStoreTest {
     var error = assertThrows(SeqshardException.class, () -> store.openScattered(ref));
 
     assertEquals(ErrorCode.UNAVAILABLE, error.code());
-    assertFalse(store.has(ref.getName()));
+    assertFalse(store.holds(ref));
   }
 
   @Test
   void nameCannotLeaveTheFolder() {
     assertThrows(SeqshardException.class, () -> FileStore.durable(folder).path("../token"));
+  }
+
+  /** Reads as the real one does, unless it is given a fault that the cache does not show. */
+  private static final class FaultyDisk extends DiskCheck {
+    boolean wrong;
+    boolean failing;
+
+    @Override
+    boolean hasItsChecksum(Path path) throws IOException, ReflectiveOperationException {
+      if (failing) {
+        throw new IOException("Input/output error");
+      }
+      return !wrong && super.hasItsChecksum(path);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cacheDoesNotVouchForAFileThatIsWrongOrUnreadableOnTheDisk(boolean unreadable) {
+    var disk = new FaultyDisk();
+    var store = new FileStore(folder, null, disk);
+    FileRef ref = write(store);
+    assertTrue(store.holds(ref));
+    disk.wrong = !unreadable;
+    disk.failing = unreadable;
+
+    var error = assertThrows(SeqshardException.class, () -> store.verify(ref));
+
+    assertTrue(error.getMessage().contains(ref.getName()), error.getMessage());
+    assertThrows(SeqshardException.class, () -> store.open(ref));
+    assertFalse(store.holds(ref));
+  }
+
+  @Test
+  void fileSystemWithoutDirectReadsIsCheckedThroughTheCache() {
+    var disk = new FaultyDisk();
+    disk.failing = true;
+    var store = new FileStore(folder, null, disk);
+    FileRef ref = write(store);
+    assertTrue(store.holds(ref));
+
+    BitRot.flip(store.path(ref.getName()), 8000);
+
+    assertThrows(SeqshardException.class, () -> store.verify(ref));
+  }
+
+  @Test
+  void faultThatPassesCostsNoFile() {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    BitRot.flip(store.path(ref.getName()), 8000);
+    assertFalse(store.holds(ref));
+
+    BitRot.flip(store.path(ref.getName()), 8000);
+
+    assertArrayEquals(content(), store.verify(ref).readAll().toArray(FileFormat.BYTE));
+    assertTrue(store.holds(ref));
+  }
+
+  @Test
+  void fileWhoseNameCouldNotBeSyncedIsNotHeld() {
+    FileRef ref = write(FileStore.scratch(folder.resolve("other")));
+    var failing = new AtomicBoolean(true);
+    var names =
+        new FolderSync(folder) {
+          @Override
+          void sync() throws IOException {
+            if (failing.get()) {
+              throw new IOException("Input/output error");
+            }
+          }
+        };
+    var store = new FileStore(folder, names, new DiskCheck());
+
+    assertThrows(UncheckedIOException.class, () -> write(store));
+
+    assertFalse(store.holds(ref));
+    failing.set(false);
+    assertTrue(store.holds(ref));
   }
 }

@@ -67,7 +67,7 @@ class MappingsTest {
     Files.move(copy, path, StandardCopyOption.REPLACE_EXISTING);
 
     assertThrows(SeqshardException.class, () -> store.verify(ref));
-    assertFalse(store.has(ref.getName()));
+    assertFalse(store.holds(ref));
   }
 
   @Test

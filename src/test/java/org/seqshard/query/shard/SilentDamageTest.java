@@ -153,7 +153,7 @@ class SilentDamageTest {
   }
 
   @Test
-  void fileCutShortFailsItsReadersAndIsDropped(@TempDir Path other) throws IOException {
+  void fileCutShortFailsItsReadersAndIsNotHeld(@TempDir Path other) throws IOException {
     var store = FileStore.scratch(other);
     ShardRequest request =
         requests.stream().filter(ShardRequest::hasScan).findFirst().orElseThrow();
@@ -175,7 +175,7 @@ class SilentDamageTest {
 
       assertNotEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
       assertEquals(1, ShardRequests.send(shard, request).getFirst().getReply().getRefusedCount());
-      assertTrue(store.names().size() < files.size());
+      assertTrue(files.stream().noneMatch(store::holds));
     }
   }
 }

@@ -2,7 +2,6 @@ package org.seqshard.tools.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +69,7 @@ class BackupTest {
       }
       assertEquals(ExitCode.OK, run(own, "backup", backup.toString()));
       String labelled = Files.readString(label);
-      Set<String> files = new BackupFolder(backup).soundFiles();
+      Set<String> files = soundFiles(backup);
 
       for (String text : List.of(labelled, labelled.replaceAll(",\"cluster\":\"\\w+\"", ""))) {
         Files.writeString(label, text);
@@ -78,12 +77,38 @@ class BackupTest {
         assertEquals(
             ExitCode.BAD_REQUEST, run(own, "backup", backup.toString(), "--update", "--at=1"));
         assertEquals(text, Files.readString(label));
-        assertEquals(files, new BackupFolder(backup).soundFiles());
+        assertEquals(files, soundFiles(backup));
       }
 
       assertFalse(Files.readString(label).contains("cluster"), "as release 0.1.0 wrote it");
+      // Nothing tells its own cluster from one that was restored from it.
+      assertEquals(ExitCode.BAD_REQUEST, run(own, "backup", backup.toString(), "--update"));
+      Files.writeString(label, labelled);
       assertEquals(ExitCode.OK, run(own, "backup", backup.toString(), "--update"));
-      assertTrue(Files.readString(label).contains("cluster"));
+    }
+  }
+
+  private static Set<String> soundFiles(Path backup) throws IOException {
+    try (var writer = new BackupFolder(backup).write()) {
+      return writer.soundFiles();
+    }
+  }
+
+  @Test
+  void folderIsUsedByOneBackupOrRestoreAtATime() throws IOException {
+    Path backup = folder.resolve("backup");
+    try (var old = new TestCluster(folder.resolve("old"), 1);
+        var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
+      old.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(old, "backup", backup.toString()));
+      try (var _ = new BackupFolder(backup).write()) {
+        assertEquals(ExitCode.BAD_REQUEST, run(old, "backup", backup.toString(), "--update"));
+        assertEquals(ExitCode.BAD_REQUEST, run(fresh, "restore", backup.toString()));
+      }
+      try (var _ = new BackupFolder(backup).keepAsItIs()) {
+        assertEquals(ExitCode.BAD_REQUEST, run(old, "backup", backup.toString(), "--update"));
+      }
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup.toString()));
     }
   }
 

@@ -1,0 +1,51 @@
+package org.seqshard.common;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class ChoresTest {
+  private Instant now = Instant.EPOCH;
+
+  @Test
+  void choreOutlivesAnError() throws InterruptedException {
+    var runs = new CountDownLatch(3);
+    try (var chores = new Chores(Chores.STEADY_CLOCK)) {
+      chores.repeat(
+          "reading",
+          Duration.ofMillis(1),
+          () -> {
+            runs.countDown();
+            throw new InternalError("a fault in a mapped file");
+          });
+
+      assertTrue(runs.await(1, TimeUnit.MINUTES));
+    }
+  }
+
+  @Test
+  void failureIsAProblemOnlyWhileItLasts() {
+    Supplier<Duration> failing =
+        () -> {
+          throw new SeqshardException(ErrorCode.UNAVAILABLE, "No room.");
+        };
+    try (var chores = new Chores(() -> now)) {
+      chores.attempt("migrating", failing, Duration.ZERO);
+      assertEquals(List.of(), chores.problems());
+
+      now = now.plus(Chores.LASTING);
+      chores.attempt("migrating", failing, Duration.ZERO);
+      assertEquals(List.of("keeps failing at migrating: No room."), chores.problems());
+
+      chores.attempt("migrating", () -> Duration.ZERO, Duration.ZERO);
+      assertEquals(List.of(), chores.problems());
+    }
+  }
+}
