@@ -385,10 +385,16 @@ paths:
 
   /v1/drain:
     parameters: [{ name: node, in: query, required: true, schema: { type: string }, description: Its name or URL }, { $ref: "#/components/parameters/SinceIndex" }]
+    get:
+      summary: Tell how far a node's drain has come (admin)
+      parameters: [{ name: index, in: query, schema: { type: integer }, description: "The `index` in the reply that started it" }]
+      responses:
+        "200": { description: "`node`, `empty`, `index` and `oldest_index_in_use`. It can be stopped once the last has reached an `index` at which it was empty.", content: { application/json: {} } }
+        default: { $ref: "#/components/responses/Failure" }
     post:
       summary: Start moving a node's ranges and vote to others (admin)
       responses:
-        "200": { description: Started; the status shows when it is done }
+        "200": { description: Started; the reply is that of GET }
         default: { $ref: "#/components/responses/Failure" }
     delete:
       summary: Let a node hold ranges again (admin)

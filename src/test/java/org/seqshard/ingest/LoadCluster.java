@@ -72,6 +72,7 @@ import org.seqshard.query.gateway.Search;
 import org.seqshard.query.shard.ShardService;
 import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.tools.reference.Reference;
+import org.seqshard.upkeep.Backups;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.IngestGrpc;
@@ -292,6 +293,11 @@ public final class LoadCluster implements AutoCloseable {
 
   public Outcome commit(Change change, long since) {
     return live().getFirst().loads.commit(change, Optional.of(since));
+  }
+
+  public Backups backups() {
+    Node node = nodes.getFirst();
+    return new Backups(catalog.at(node.name), node.store, node.copy, node.loads.turns());
   }
 
   public long suffixEntries() {

@@ -3,6 +3,7 @@ package org.seqshard.upkeep;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
@@ -242,7 +243,7 @@ class UpkeepTest {
       test.settle();
       assertEquals(List.of(), test.node(0).store.names());
 
-      test.drain(1, true);
+      assertThrows(SeqshardException.class, () -> test.drain(1, true));
       test.settle();
 
       test.assertSound();

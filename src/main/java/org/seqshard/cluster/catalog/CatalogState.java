@@ -11,9 +11,11 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -140,7 +142,12 @@ public final class CatalogState {
 
   /** The same for a command that an earlier release may have stored. */
   public CatalogState apply(Command command, Rules rules) {
-    return new Draft(rules, head, nodes, layout, samples).apply(command);
+    var draft = new Draft(rules, head, nodes, layout, samples);
+    CatalogState next = draft.apply(command);
+    if (draft.follows(Rules.FORMAT_3) && !command.hasJoinNodes()) {
+      Membership.requireDrainedStayEmpty(this, next);
+    }
+    return next;
   }
 
   /** Also has the pins, the users and the retained versions. */
@@ -171,6 +178,18 @@ public final class CatalogState {
   /** By name, in order. */
   public Map<String, NodeRecord> nodes() {
     return nodes;
+  }
+
+  /**
+   * The draining nodes that are replicas of nothing. The operator may stop them at any moment, so
+   * no command gives them a range.
+   */
+  public Set<String> drainedNodes() {
+    Set<String> drained = new HashSet<>(Maps.filterValues(nodes, NodeRecord::getDraining).keySet());
+    for (int i = 0; i < ranges().size() && !drained.isEmpty(); i++) {
+      ranges().get(i).getReplicasList().forEach(drained::remove);
+    }
+    return drained;
   }
 
   /** The node's present run. Take it before copying files to the node, never after. */

@@ -93,6 +93,23 @@ final class Membership {
   static void drain(Draft draft, DrainNode drain) {
     NodeRecord node = Names.known("node", drain.getNode(), draft.nodes);
     put(draft, node.toBuilder().setDraining(drain.getDraining()).build());
+    if (drain.getDraining() && draft.follows(Rules.FORMAT_3)) {
+      int copies = draft.head.getSettings().getMinCopies();
+      require(
+          draft.nodes.values().stream().filter(other -> !other.getDraining()).count() >= copies,
+          "Too few nodes would be left to hold %d copies. Add a node first.",
+          copies);
+    }
+  }
+
+  /** Work that began before a drain may have chosen the node. */
+  static void requireDrainedStayEmpty(CatalogState before, CatalogState after) {
+    Set<String> drained = before.drainedNodes();
+    for (int i = 0; i < after.ranges().size() && !drained.isEmpty(); i++) {
+      for (String node : after.ranges().get(i).getReplicasList()) {
+        require(!drained.contains(node), "%s was drained meanwhile, and takes no ranges.", node);
+      }
+    }
   }
 
   static void remove(Draft draft, String name) {

@@ -162,11 +162,19 @@ final class RangeChanges {
         allHaveKept ? _ -> true : Set.copyOf(range.getReplicasList())::contains;
     Set<FileRef> files = new LinkedHashSet<>(kept);
     files.addAll(added.getFilesList());
+    Set<String> replicas = new LinkedHashSet<>();
+    if (kept.size() == range.getFilesCount()
+        && added.getFilesCount() == 0
+        && draft.follows(Rules.FORMAT_3)) {
+      // The holders only show that it has its copies. Its other replicas lack nothing.
+      replicas.addAll(range.getReplicasList());
+    }
+    replicas.addAll(enoughCopies(draft, range.getId(), added.getHoldersList(), hasKept));
     return range.toBuilder()
         .clearFiles()
         .addAllFiles(files)
         .clearReplicas()
-        .addAllReplicas(enoughCopies(draft, range.getId(), added.getHoldersList(), hasKept))
+        .addAllReplicas(replicas)
         .build();
   }
 

@@ -1,8 +1,10 @@
 package org.seqshard.index.marks;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntLongHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ public final class MarksBuilder {
   // These bound the heap: a family's bins are decoded for a run of samples at a time.
   private static final int BINS_A_BLOCK = 1024;
   private static final long BASES_A_BLOCK = 1 << 25;
+  private static final long REGIONS_A_BLOCK = 1 << 20;
 
   /** The samples that get a track, with one generation each. */
   private record Layer(String track, int section, TrackChoice runs, BitSet samples) {}
@@ -103,7 +106,7 @@ public final class MarksBuilder {
   private void markFamily(
       int key, List<Block> blocks, BitSet samples, List<Layer> layers, MarksIndex earlier) {
     Map<String, Usual> usuals = new HashMap<>();
-    int[] cuts = cuts(blocks, samples);
+    int[] cuts = cuts(blocks, samples, mostRegions(key, layers));
     for (int run = 1; run < cuts.length; run++) {
       int first = cuts[run - 1];
       int end = cuts[run];
@@ -126,8 +129,29 @@ public final class MarksBuilder {
     }
   }
 
+  /** By sample: the regions of its bins in the family, each bin's in its fullest layer. */
+  private IntLongHashMap mostRegions(int key, List<Layer> layers) {
+    var byBin = new LongIntHashMap();
+    for (Layer layer : layers) {
+      regions.forEachList(
+          key,
+          layer.runs(),
+          0,
+          layer.samples().length(),
+          list -> {
+            long bin = id(list.sample(), list.ordinal());
+            byBin.put(bin, Math.max(byBin.get(bin), list.size()));
+          });
+    }
+    var bySample = new IntLongHashMap();
+    for (var bin : byBin) {
+      bySample.addTo((int) (bin.key >>> Integer.SIZE), bin.value);
+    }
+    return bySample;
+  }
+
   /** The first sample of each run, and then one after the last. No run is without bins. */
-  private static int[] cuts(List<Block> blocks, BitSet samples) {
+  private static int[] cuts(List<Block> blocks, BitSet samples, IntLongHashMap regions) {
     var sizes = new LongArrayList();
     for (Block block : blocks) {
       for (int lane = 0; lane < block.size(); lane++) {
@@ -140,12 +164,15 @@ public final class MarksBuilder {
     Arrays.sort(sizes.buffer, 0, sizes.size());
     var cuts = new IntArrayList();
     long bases = BASES_A_BLOCK;
+    long held = 0;
     for (int i = 0, last = -1; i < sizes.size(); i++) {
       int sample = (int) (sizes.get(i) >>> Integer.SIZE);
-      if (sample != last && bases >= BASES_A_BLOCK) {
+      if (sample != last && (bases >= BASES_A_BLOCK || held >= REGIONS_A_BLOCK)) {
         cuts.add(sample);
         bases = 0;
+        held = 0;
       }
+      held += sample == last ? 0 : regions.get(sample);
       bases += (int) sizes.get(i);
       last = sample;
     }

@@ -20,6 +20,8 @@ import org.seqshard.index.suffix.SuffixRuns;
 import org.seqshard.ingest.table.Build;
 import org.seqshard.ingest.table.BuildWidth;
 import org.seqshard.ingest.table.Made;
+import org.seqshard.ingest.transfer.Receipts;
+import org.seqshard.wire.Addition;
 import org.seqshard.wire.BinTask;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.CommitVersion;
@@ -31,9 +33,11 @@ import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.Section;
 import org.seqshard.wire.SectionRun;
+import org.seqshard.wire.Settings;
 import org.seqshard.wire.Stage;
 import org.seqshard.wire.Staged;
 import org.seqshard.wire.SuffixTask;
+import org.seqshard.wire.Upload;
 
 /** The stages of a build, in order. */
 public record BuildSteps(Build build, CatalogState parent) {
@@ -42,6 +46,7 @@ public record BuildSteps(Build build, CatalogState parent) {
 
   /** Returns the commit's changes to ranges. */
   public CommitVersion run(BinTask task) {
+    requireCutBySettings(task);
     boolean first = parent.ranges().isEmpty();
     List<Range> binRanges = first ? firstBinRanges(task) : parent.ranges(RangeKind.BIN_RANGE);
     ListMultimap<Section, Range> existing =
@@ -73,7 +78,25 @@ public record BuildSteps(Build build, CatalogState parent) {
       suffixRanges.addAll(build.place(unplaced, dropped));
     }
     var _ = build.run("suffixes", suffixRanges, sortStage(runs, made));
-    return build.finish().toBuilder().addAllDroppedSections(dropped).build();
+    return build.finish(dropped);
+  }
+
+  /**
+   * A restore brings other settings. It needs the build too, so none can come before the commit.
+   */
+  private void requireCutBySettings(BinTask task) {
+    Settings settings = parent.settings();
+    List<Upload> outdated =
+        task.getAdditionsList().stream()
+            .map(Addition::getUpload)
+            .filter(
+                u ->
+                    u.getBinRadius() != settings.getBinRadius()
+                        || u.getHalo() != settings.getHalo())
+            .toList();
+    if (!outdated.isEmpty()) {
+      throw Receipts.lost(outdated);
+    }
   }
 
   private static Coverage coverage(List<Made> bins) {

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.Section;
 import org.seqshard.wire.Stage;
 import org.seqshard.wire.Staged;
@@ -77,9 +78,7 @@ public final class Build {
     long stageKey = hash(history, withoutNodes(stage).toByteArray());
     Map<Row, Long> keys = new LinkedHashMap<>();
     for (Range range : ranges) {
-      Range bare = range.toBuilder().clearFiles().clearReplicas().clearGroup().build();
-      Row row = rows.computeIfAbsent(bare, _ -> new Row(range, anew || range.getId() == 0));
-      keys.put(row, hash(stageKey, bare.toByteArray()) | 1);
+      keys.put(rowOf(range), hash(stageKey, bare(range).toByteArray()) | 1);
     }
     var making = new Making(world, builders, copying, stage, keys, recalled, crew);
     for (int kept; (kept = making.step(crew)) < keys.size(); await()) {
@@ -101,11 +100,25 @@ public final class Build {
     return made;
   }
 
+  private Row rowOf(Range range) {
+    return rows.computeIfAbsent(bare(range), _ -> new Row(range, anew || range.getId() == 0));
+  }
+
+  private static Range bare(Range range) {
+    return range.toBuilder().clearFiles().clearReplicas().clearGroup().build();
+  }
+
   /**
-   * Returns the commit's changes to ranges. It waits for each row's replicas once, and not for
-   * those that repairs and moves add afterwards, or while none makes headway. They catch up.
+   * Returns the commit's changes to ranges. They name the holders of every range that stays, since
+   * a new sample may lean on any old text or suffix. It waits for each row's replicas once, and not
+   * for those that repairs and moves add afterwards, or while none makes headway. They catch up.
    */
-  public CommitVersion finish() {
+  public CommitVersion finish(Set<Section> dropped) {
+    if (!anew) {
+      crew.state.ranges().stream()
+          .filter(r -> r.getKind() == RangeKind.BIN_RANGE || !dropped.contains(r.getSection()))
+          .forEach(this::rowOf);
+    }
     Set<Row> awaited = new HashSet<>(rows.values());
     long movedNanos = world.nanos();
     while (true) {
@@ -117,7 +130,7 @@ public final class Build {
         // With the newest state, which the commit must fit.
         look();
         if (rows.values().stream().allMatch(row -> row.hasEnoughCopies(crew))) {
-          var commit = CommitVersion.newBuilder();
+          var commit = CommitVersion.newBuilder().addAllDroppedSections(dropped);
           rows.values().forEach(row -> row.addTo(commit, crew));
           return commit.build();
         }

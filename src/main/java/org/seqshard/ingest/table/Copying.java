@@ -129,8 +129,8 @@ final class Copying {
   }
 
   /**
-   * Makes up the copies with stand-ins. Even a range with no new files gets them, since a new
-   * sample may lean on any old text or suffix. The replicas fetch too, which claims their files.
+   * Makes up the copies with stand-ins, even of a range with no new files. The replicas fetch
+   * first, which shows that they have their files and claims them.
    */
   private State fill(Row row, Crew crew) {
     Output output = row.output;

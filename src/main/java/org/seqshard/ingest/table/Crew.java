@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
@@ -19,13 +20,15 @@ final class Crew {
   final CatalogState state;
   final Placement placement;
 
+  private final Set<String> drained;
   private final Map<String, Holder> usable = new HashMap<>();
 
   Crew(World world) {
     this.state = world.state();
     this.placement = Placement.of(state, world::downFor);
+    this.drained = state.drainedNodes();
     for (String node : state.nodes().keySet()) {
-      if (placement.isUp(node)) {
+      if (placement.isUp(node) && !drained.contains(node)) {
         usable.put(node, state.holder(node));
       }
     }
@@ -43,6 +46,15 @@ final class Crew {
   /** Whether this run of its node is the present one, and usable. */
   boolean isLive(Holder holder) {
     return holder.equals(usable.get(holder.getNode()));
+  }
+
+  boolean isUsable(String node) {
+    return usable.containsKey(node);
+  }
+
+  /** Whether the catalog would refuse the node as a replica. */
+  boolean isDrained(Holder holder) {
+    return drained.contains(holder.getNode());
   }
 
   List<Holder> live(Collection<Holder> holders) {

@@ -192,7 +192,7 @@ final class Making {
 
   private boolean start(Task task, Crew crew, int extraOrders) {
     for (String node : recalled.getOrDefault(task.key, Set.of())) {
-      if (crew.placement.isUp(node) && mayTry(task, crew.holder(node))) {
+      if (crew.isUsable(node) && mayTry(task, crew.holder(node))) {
         send(task, crew.holder(node), crew, false);
         return true;
       }

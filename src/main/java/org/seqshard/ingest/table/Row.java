@@ -40,12 +40,17 @@ final class Row {
     return now.toBuilder().clearFiles().addAllFiles(read.toList()).addAllFiles(made.files).build();
   }
 
-  /** The holders that a commit could name now. Some may be down, and keep their place. */
+  /**
+   * The holders that a commit could name now. Some may be down, and keep their place. Even if the
+   * range gains no files they have answered in this build: a dead node seems up for a while.
+   */
   private List<Holder> nameable(Crew crew) {
     Range now = crew.now(range);
     var nodes =
-        new LinkedHashSet<>(output.files.isEmpty() ? crew.replicas(range) : List.<Holder>of());
-    nodes.addAll(output.holders);
+        new LinkedHashSet<>(
+            whole && output.files.isEmpty() ? crew.replicas(range) : List.<Holder>of());
+    nodes.addAll(whole || !output.files.isEmpty() ? output.holders : output.filled.keySet());
+    nodes.removeIf(crew::isDrained);
     List<Holder> replicas =
         nodes.stream().filter(node -> now.getReplicasList().contains(node.getNode())).toList();
     return whole && crew.live(replicas).size() < crew.minCopies() ? List.copyOf(nodes) : replicas;
@@ -55,7 +60,7 @@ final class Row {
   List<Holder> filled(Crew crew) {
     long basis = Ranges.fingerprint(crew.now(range).getFilesList());
     return output.holders.stream()
-        .filter(node -> output.filled.getOrDefault(node, 0L) == basis)
+        .filter(node -> output.filled.getOrDefault(node, 0L) == basis && !crew.isDrained(node))
         .toList();
   }
 
@@ -84,7 +89,7 @@ final class Row {
     if (crew.live(holders).size() < crew.minCopies()) {
       commit.addAdditions(
           added.addAllHolders(filled(crew)).setBasis(Ranges.fingerprint(now.getFilesList())));
-    } else if (!output.files.isEmpty()) {
+    } else {
       commit.addAdditions(added.addAllHolders(holders));
     }
   }

@@ -34,6 +34,7 @@ import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.Settings;
 import org.seqshard.wire.Upload;
 
 /** Reads the genomes and tracks that clients send, and keeps them as uploads. */
@@ -82,7 +83,7 @@ public final class Staging {
       String fileName,
       Optional<String> template,
       Optional<String> secondUrl) {
-    int radius = catalog.current().settings().getBinRadius();
+    Settings settings = catalog.current().settings();
     long purged = template.map(uploads.templates()::purgedBefore).orElse(0L);
     Optional<StoredFile> words = template.map(uploads.templates()::open);
     return queue.admit(
@@ -90,7 +91,8 @@ public final class Staging {
         workspace -> {
           Template text = words.map(Template::in).orElse(Template.NONE);
           var source = new GenomeStager.Source(form, raw, fileName, text);
-          var staged = GenomeStager.stage(source, radius, guide, workspace.store());
+          var staged =
+              GenomeStager.stage(source, settings.getBinRadius(), guide, workspace.store());
           var upload =
               Upload.newBuilder()
                   .setFile(staged.file())
@@ -109,14 +111,17 @@ public final class Staging {
                       .setPurged(purged));
           upload.setSecondNode(
               seconds.choose(node -> secondUrl.equals(Optional.of(node.getHttpUrl()))));
-          return new GenomeReceipt(keep(upload, workspace), staged.contigs(), staged.bases());
+          return new GenomeReceipt(
+              keep(upload, settings, workspace), staged.contigs(), staged.bases());
         });
   }
 
   /** Returns the receipt. */
-  private String keep(Upload.Builder staged, Workspace workspace) {
+  private String keep(Upload.Builder staged, Settings settings, Workspace workspace) {
     Upload upload =
         staged
+            .setBinRadius(settings.getBinRadius())
+            .setHalo(settings.getHalo())
             .setNode(catalog.self().getNode())
             .setId(ThreadLocalRandom.current().nextLong())
             .build();
@@ -163,9 +168,10 @@ public final class Staging {
 
   private TrackReceipt stage(TrackFile file, Target genome, Workspace workspace)
       throws IOException {
-    int halo = catalog.current().settings().getHalo();
+    Settings settings = catalog.current().settings();
     var contigs = ContigLengths.of(genome.label(), genome.directory().lengths());
-    try (var stager = new TrackStager(genome.directory().bins(), halo, workspace.store())) {
+    try (var stager =
+        new TrackStager(genome.directory().bins(), settings.getHalo(), workspace.store())) {
       RegionSummary summary =
           RegionReader.read(file.raw(), file.name(), file.options(), contigs, stager);
       TrackStager.Staged staged = stager.finish();
@@ -180,7 +186,8 @@ public final class Staging {
               .setCut(genome.cut())
               .setSecondNode(
                   seconds.choose(node -> withGenome && genome.holders().contains(node.getName())));
-      return new TrackReceipt(keep(upload, workspace), staged.regions(), summary.skipped());
+      return new TrackReceipt(
+          keep(upload, settings, workspace), staged.regions(), summary.skipped());
     }
   }
 

@@ -18,13 +18,19 @@ import org.seqshard.wire.NodeRecord;
 
 /** The cluster's nodes and ranges. */
 public record ClusterRoutes(Catalog catalog, Activities activities) {
-  /** Names the node that a call was about. */
-  public record Named(String node) {}
+  /**
+   * How far a node's drain had come at an index of the catalog.
+   *
+   * @param empty it has no range and no vote, and gets no range again
+   * @param oldestIndexInUse work that began before this index no longer reads from the node
+   */
+  public record Drain(String node, boolean empty, long index, long oldestIndexInUse) {}
 
   public List<Route> routes() {
     return List.of(
         Route.get("/v1/status", Access.READER, this::status).evenWithoutQuorum(),
         Route.get("/v1/nodes", Access.READER, this::urls).evenWithoutQuorum(),
+        Route.get("/v1/drain", Access.ADMIN, this::reportDrain),
         Route.post("/v1/drain", Access.ADMIN, exchange -> drain(exchange, true)),
         Route.delete("/v1/drain", Access.ADMIN, exchange -> drain(exchange, false)));
   }
@@ -53,21 +59,28 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
   }
 
   private void drain(Exchange exchange, boolean draining) throws IOException {
-    CatalogState state = catalog.current();
-    String node = find(exchange.required("node"), state.nodes());
-    long staying =
-        state.nodes().values().stream()
-            .filter(other -> !other.getDraining() && !other.getName().equals(node))
-            .count();
-    if (draining && staying < state.settings().getMinCopies()) {
-      throw new SeqshardException(
-          ErrorCode.CONFLICT,
-          "Too few nodes would be left to hold %d copies. Add a node first."
-              .formatted(state.settings().getMinCopies()));
-    }
+    String node = find(exchange.required("node"), catalog.current().nodes());
     var command = DrainNode.newBuilder().setNode(node).setDraining(draining);
     AdminChanges.submit(catalog, exchange, Command.newBuilder().setDrainNode(command));
-    exchange.sendJson(new Named(node));
+    exchange.sendJson(drainOf(node));
+  }
+
+  /** A node that is out of touch, or behind, does not know what the other holds. */
+  private void reportDrain(Exchange exchange) throws IOException {
+    catalog.hold().close();
+    exchange.number("index", 0, Long.MAX_VALUE).ifPresent(catalog::awaitIndex);
+    String node = exchange.required("node");
+    CatalogState state = catalog.current();
+    boolean left = state.head().getFormerNodesList().contains(node);
+    exchange.sendJson(drainOf(left ? node : find(node, state.nodes())));
+  }
+
+  private Drain drainOf(String node) {
+    CatalogState state = catalog.current();
+    boolean left = !state.nodes().containsKey(node);
+    boolean empty = left || (state.drainedNodes().contains(node) && !state.voters().contains(node));
+    long oldest = left || !catalog.isUp(node) ? state.index() : catalog.oldestIndexInUse();
+    return new Drain(node, empty, state.index(), oldest);
   }
 
   private static String find(String nameOrUrl, Map<String, NodeRecord> nodes) {

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.server.routes.ClusterRoutes.Named;
+import org.seqshard.server.routes.ClusterRoutes.Drain;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 import picocli.CommandLine.Command;
@@ -32,24 +32,40 @@ final class DrainCommand implements Callable<Integer> {
 
   @Mixin private final Connection connection = new Connection();
 
+  private long emptySince = Long.MAX_VALUE;
+
   @Override
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
       Call call = undo ? Call.delete("/v1/drain") : Call.post("/v1/drain");
-      String name = client.administer(call.with("node", node), Named.class).node();
-      if (!undo && !Patience.await(Duration.ofSeconds(waitSeconds), () -> isEmpty(client, name))) {
+      Drain begun = client.administer(call.with("node", node), Drain.class);
+      String name = begun.node();
+      if (!undo && !Patience.await(Duration.ofSeconds(waitSeconds), () -> isDone(client, begun))) {
         throw new SeqshardException(
             ErrorCode.UNAVAILABLE,
-            name + " is not empty yet, and goes on draining. Do not stop it.");
+            name
+                + " is not empty yet, or running work may still read from it. It goes on draining. Do not stop it.");
       }
       System.out.println(name + (undo ? " takes ranges again." : " is empty and can be stopped."));
     }
     return ExitCode.OK;
   }
 
-  private static boolean isEmpty(Client client, String name) {
-    return StatusCommand.fetch(client).nodes().stream()
-        .filter(node -> node.name().equals(name))
-        .allMatch(node -> node.draining() && node.ranges() == 0 && !node.voter());
+  private boolean isDone(Client client, Drain begun) {
+    Call call =
+        Call.get("/v1/drain")
+            .with("node", begun.node())
+            .with("index", String.valueOf(begun.index()));
+    Drain now;
+    try {
+      now = client.send(call).json(Drain.class);
+    } catch (SeqshardException e) {
+      if (e.code().httpStatus() < 500) {
+        throw e;
+      }
+      return false;
+    }
+    emptySince = now.empty() ? Math.min(emptySince, now.index()) : Long.MAX_VALUE;
+    return now.oldestIndexInUse() >= emptySince;
   }
 }

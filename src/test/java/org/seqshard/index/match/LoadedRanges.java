@@ -38,7 +38,7 @@ final class LoadedRanges {
   /** Text that is sought with so many mismatches more than a query allows. */
   private record Piece(int key, int offset, long[] bases, int length, int slack) {}
 
-  private final class Pieces implements NewText {
+  final class Pieces implements NewText {
     @Override
     public void piece(int key, int offset, long[] bases, int length) {
       pieces.add(new Piece(key, offset, bases.clone(), length, slack));

@@ -1,0 +1,155 @@
+package org.seqshard.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.DrainNode;
+import org.seqshard.wire.Range;
+import org.seqshard.wire.RangeKind;
+
+/** What a build has assumed must still hold when it commits. */
+class CopiesTest {
+  private static final Cohort COHORT = new Cohort(CohortSpec.related(2, 10_000));
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void loadThatAddsNoTextLeavesTwoCopiesOfEveryRange(boolean dead) {
+    // So small that not every node holds every suffix.
+    var settings = LoadCluster.SETTINGS.toBuilder().setRangeBytes(2_000).build();
+    try (var cluster = new LoadCluster(folder, 3, settings)) {
+      var first = COHORT.sample(0);
+      cluster.load(List.of(first));
+      Range pair =
+          cluster.catalog.state().ranges(RangeKind.SUFFIX_RANGE).stream()
+              .filter(range -> range.getReplicasCount() == 2)
+              .findFirst()
+              .orElseThrow();
+      Node victim =
+          cluster.nodes.stream()
+              .filter(n -> n.name.equals(pair.getReplicas(0)))
+              .findAny()
+              .orElseThrow();
+      if (dead) {
+        victim.kill();
+      } else {
+        // The catalog has not heard of that yet.
+        pair.getFilesList().forEach(file -> victim.store.delete(file.getName()));
+      }
+      long entries = cluster.catalog.state().range(pair.getId()).orElseThrow().getFilesCount();
+
+      String genome = cluster.live().getFirst().upload(first).genome();
+      cluster.commit(
+          new Change(
+              List.of(new Change.Sample("again", genome, List.of(), Map.of(), Map.of())),
+              false,
+              null));
+
+      assertEquals(
+          entries, cluster.catalog.state().range(pair.getId()).orElseThrow().getFilesCount());
+      cluster.assertTwoLiveCopies();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BuildBins", "MergeSuffixes", "commit"})
+  void nodesThatAreDrainedDuringABuildGetNoRanges(String step) {
+    try (var cluster = new LoadCluster(folder, 4)) {
+      List<Node> leaving = cluster.nodes.subList(2, 4);
+      var struck = new AtomicBoolean();
+      Runnable drain =
+          () -> {
+            if (!struck.getAndSet(true)) {
+              leaving.forEach(node -> drain(cluster, node).orThrow());
+            }
+          };
+      cluster.beforeCall =
+          call -> {
+            if (call.method().equals(step)) {
+              drain.run();
+            }
+          };
+      cluster.catalog.beforeSubmit =
+          command -> {
+            if (command.hasCommitVersion()) {
+              drain.run();
+            }
+          };
+
+      cluster.load(COHORT.samples(0, 2));
+
+      assertEquals(2, cluster.catalog.state().drainedNodes().size());
+      leaving.forEach(Node::kill);
+      cluster.assertTwoLiveCopies();
+      cluster.assertHoldsExactly(COHORT.samples(0, 2));
+    }
+  }
+
+  @Test
+  void nodeThatIsStillDrainingStopsNoLoad() {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      cluster.load(COHORT.samples(0, 1));
+      drain(cluster, cluster.nodes.get(2)).orThrow();
+
+      cluster.load(COHORT.samples(1, 2));
+
+      assertEquals(Set.of(), cluster.catalog.state().drainedNodes());
+      cluster.assertTwoLiveCopies();
+    }
+  }
+
+  @Test
+  void catalogRefusesTheDrainThatLeavesTooFewNodes() {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      drain(cluster, cluster.nodes.get(2)).orThrow();
+
+      assertInstanceOf(Outcome.Refused.class, drain(cluster, cluster.nodes.get(1)));
+    }
+  }
+
+  private static Outcome drain(LoadCluster cluster, Node node) {
+    var drain = DrainNode.newBuilder().setNode(node.name).setDraining(true);
+    return cluster.catalog.submit(Command.newBuilder().setDrainNode(drain));
+  }
+
+  @Test
+  void uploadsFromBeforeARestoreOfOtherSettingsAreSentAgain() throws IOException {
+    var wide = LoadCluster.SETTINGS.toBuilder().setHalo(5_000).build();
+    try (var old = new LoadCluster(folder.resolve("old"), 2, wide);
+        var fresh = new LoadCluster(folder.resolve("fresh"), 2)) {
+      old.load(COHORT.samples(0, 1));
+      var backup = new ByteArrayOutputStream();
+      old.backups().write(Optional.empty(), Set.of(), backup);
+      Change early = fresh.upload(COHORT.samples(1, 2));
+      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+
+      var failure = assertThrows(SeqshardException.class, () -> fresh.commit(early));
+
+      assertEquals(ErrorCode.UPLOAD_LOST, failure.code());
+      assertEquals(2, fresh.load(COHORT.samples(1, 2)).version());
+    }
+  }
+}

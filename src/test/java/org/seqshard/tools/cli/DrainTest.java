@@ -1,0 +1,56 @@
+package org.seqshard.tools.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.server.TestCluster;
+import org.seqshard.tools.client.Call;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+
+class DrainTest {
+  @TempDir Path folder;
+
+  @Test
+  void drainWaitsForWorkThatMayStillReadFromTheNode() throws IOException {
+    try (var cluster = new TestCluster(folder, 3)) {
+      cluster.load(new Cohort(CohortSpec.related(1, 10_000)).samples(0, 1));
+      try (var _ = cluster.node(0).catalog().hold()) {
+        assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 0));
+        cluster.await(
+            status ->
+                status.nodes().stream().anyMatch(node -> node.ranges() == 0 && !node.voter()));
+
+        assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 1));
+      }
+
+      assertEquals(ExitCode.OK, drain(cluster, 120));
+    }
+  }
+
+  @Test
+  void nodeThatWasNeverHeardOfIsNotCalledEmpty() throws IOException {
+    try (var cluster = new TestCluster(folder, 1)) {
+      Call unknown = Call.get("/v1/drain").with("node", "newcomer:7401");
+
+      var failure = assertThrows(SeqshardException.class, () -> cluster.client().send(unknown));
+
+      assertEquals(ErrorCode.UNKNOWN_NAME, failure.code());
+    }
+  }
+
+  private static int drain(TestCluster cluster, int seconds) {
+    return Main.run(
+        "drain",
+        cluster.name(2),
+        "--wait=" + seconds,
+        "--url=" + cluster.url(0),
+        "--token=" + cluster.token());
+  }
+}
