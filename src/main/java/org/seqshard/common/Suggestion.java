@@ -1,7 +1,7 @@
 package org.seqshard.common;
 
 import java.util.Collection;
-import java.util.Comparator;
+import java.util.Iterator;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,17 +21,26 @@ public final class Suggestion {
 
   public static Optional<String> nearest(String typed, Stream<String> known) {
     String wanted = comparable(typed);
-    Comparator<String> byDistance =
-        Comparator.comparingInt(name -> distance(wanted, comparable(name)));
-    return known.min(byDistance.thenComparing(Comparator.naturalOrder()));
+    String best = null;
+    int least = Integer.MAX_VALUE;
+    for (Iterator<String> names = known.iterator(); names.hasNext(); ) {
+      String name = names.next();
+      int distance = distance(wanted, comparable(name), least);
+      if (distance >= 0 && (best == null || distance < least || name.compareTo(best) < 0)) {
+        best = name;
+        least = distance;
+      }
+    }
+    return Optional.ofNullable(best);
   }
 
   /**
-   * A name that ends with the other, as "chr1" does with "1", beats any that is merely as close.
+   * Negative if it is over the most, which is quick to see. A name that ends with the other, as
+   * "chr1" does with "1", beats any that is merely as close.
    */
-  private static int distance(String a, String b) {
-    int edits = LevenshteinDistance.getDefaultInstance().apply(a, b);
-    return a.endsWith(b) || b.endsWith(a) ? edits : 4 * edits;
+  private static int distance(String a, String b, int most) {
+    int weight = a.endsWith(b) || b.endsWith(a) ? 1 : 4;
+    return weight * new LevenshteinDistance(Math.min(COMPARED_CHARS, most / weight)).apply(a, b);
   }
 
   private static String comparable(String name) {

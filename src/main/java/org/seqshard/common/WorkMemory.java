@@ -1,5 +1,6 @@
 package org.seqshard.common;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -8,23 +9,19 @@ import java.util.function.Supplier;
  * proportion to the data or the request calls {@link #take} first. Thread-safe.
  */
 public final class WorkMemory {
-  /** So little is not counted, which keeps small queries answered while large ones are refused. */
-  private static final long FREE_BYTES = 256 << 10;
-
   private static final ScopedValue<WorkMemory> CURRENT = ScopedValue.newInstance();
 
-  private final MemoryBudget.Holding holding;
-  private long taken;
+  private final MemoryBudget.Lease lease;
+  private final AtomicLong taken = new AtomicLong();
 
-  private WorkMemory(MemoryBudget.Holding holding) {
-    this.holding = holding;
+  private WorkMemory(MemoryBudget.Lease lease) {
+    this.lease = lease;
   }
 
   /** Runs the work on this thread, and then gives back what it took. */
   public static <T> T call(MemoryBudget budget, Supplier<T> work) {
-    try (MemoryBudget.Account account = budget.new Account()) {
-      var memory = new WorkMemory(account.holdAfresh(work, "Reading the index"));
-      return ScopedValue.where(CURRENT, memory).call(work::get);
+    try (MemoryBudget.Lease lease = budget.new Lease("Reading the index")) {
+      return ScopedValue.where(CURRENT, new WorkMemory(lease)).call(work::get);
     }
   }
 
@@ -38,6 +35,23 @@ public final class WorkMemory {
             });
   }
 
+  /**
+   * Runs a step of the present work, and then gives back what the step took. Whatever grows in it
+   * but outlives it needs a {@link #taker} from before.
+   */
+  public static void passing(Runnable step) {
+    if (!CURRENT.isBound()) {
+      step.run();
+      return;
+    }
+    var memory = new WorkMemory(CURRENT.get().lease);
+    try {
+      ScopedValue.where(CURRENT, memory).run(step);
+    } finally {
+      memory.lease.give(memory.taken.get());
+    }
+  }
+
   /** Throws OVERLOADED or TOO_LARGE if the bytes cannot be had. Outside any work it is free. */
   public static void take(long bytes) {
     if (CURRENT.isBound()) {
@@ -45,16 +59,27 @@ public final class WorkMemory {
     }
   }
 
-  /** {@link #take} for the present work, from any thread. */
+  /** {@link #take} for the present work or step, from any thread. */
   public static LongConsumer taker() {
     return CURRENT.isBound() ? CURRENT.get()::add : _ -> {};
   }
 
-  private synchronized void add(long bytes) {
-    long counted = Math.min(bytes, taken + bytes - FREE_BYTES);
-    taken += bytes;
-    if (counted > 0) {
-      holding.add(counted);
+  private void add(long bytes) {
+    lease.take(bytes);
+    taken.addAndGet(bytes);
+  }
+
+  /** Pays for something that is filled and emptied many times, at its fullest. Not thread-safe. */
+  public static final class Peak {
+    private final LongConsumer take = taker();
+    private long paidBytes;
+
+    public void reach(long bytes) {
+      if (bytes > paidBytes) {
+        long paid = bytes + bytes / 4;
+        take.accept(paid - paidBytes);
+        paidBytes = paid;
+      }
     }
   }
 }

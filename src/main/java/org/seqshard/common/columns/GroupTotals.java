@@ -57,7 +57,7 @@ public final class GroupTotals {
    */
   public static RowSource sum(
       RowSource partials, int keyColumns, int measures, MemoryBudget budget) {
-    MemoryBudget.Account account = budget.new Account();
+    MemoryBudget.Lease memory = budget.new Lease("GROUP BY");
     GroupTotals totals;
     try (partials) {
       RowBatch first = partials.next();
@@ -65,13 +65,13 @@ public final class GroupTotals {
       if (first == null || (second == null && keyColumns == 1 && ascends(first))) {
         return RowSource.of(first == null ? List.of() : List.of(first));
       }
-      totals = new GroupTotals(keyColumns, measures, account.holdAfresh(partials, "GROUP BY")::add);
+      totals = new GroupTotals(keyColumns, measures, memory::take);
       totals.add(first);
       for (RowBatch batch = second; batch != null; batch = partials.next()) {
         totals.add(batch);
       }
     } catch (RuntimeException | Error e) {
-      account.close();
+      memory.close();
       throw e;
     }
     RowSource rows = totals.rows(4 * RowBatch.USUAL_ROWS);
@@ -83,7 +83,7 @@ public final class GroupTotals {
 
       @Override
       public void close() {
-        account.close();
+        memory.close();
       }
     };
   }
@@ -125,7 +125,9 @@ public final class GroupTotals {
 
   private int groupOf(int smallKey) {
     if (smallKey >= bySmallKey.length) {
-      bySmallKey = Arrays.copyOf(bySmallKey, Math.min(SMALL_KEYS, 4 * (smallKey + 16)));
+      int size = Math.min(SMALL_KEYS, 2 * (smallKey + 16));
+      hold.accept((long) (size - bySmallKey.length) * Integer.BYTES);
+      bySmallKey = Arrays.copyOf(bySmallKey, size);
     }
     if (bySmallKey[smallKey] == 0) {
       int group = newGroup();
@@ -203,6 +205,10 @@ public final class GroupTotals {
       }
       slots[slot] = group + 1;
     }
+  }
+
+  public int size() {
+    return groups;
   }
 
   /** The totals so far, in batches of at most this many rows. */

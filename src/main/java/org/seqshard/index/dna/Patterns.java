@@ -2,7 +2,9 @@ package org.seqshard.index.dna;
 
 import java.util.AbstractList;
 import java.util.RandomAccess;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.wire.MatchSource;
 
 /**
@@ -10,7 +12,10 @@ import org.seqshard.wire.MatchSource;
  * Thread-safe: threads that race make equal records, whose fields are final.
  */
 final class Patterns extends AbstractList<Pattern> implements RandomAccess {
+  private static final int PATTERN_BYTES = 128;
+
   private final MatchSource source;
+  private final LongConsumer take = WorkMemory.taker();
   private final @Nullable Pattern[] made;
 
   Patterns(MatchSource source) {
@@ -23,6 +28,7 @@ final class Patterns extends AbstractList<Pattern> implements RandomAccess {
     Pattern pattern = made[number];
     if (pattern == null) {
       pattern = Pattern.of(source, number / 2, number % 2 == 1);
+      take.accept(PATTERN_BYTES + pattern.sets().length);
       made[number] = pattern;
     }
     return pattern;

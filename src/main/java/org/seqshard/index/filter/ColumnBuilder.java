@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
@@ -24,10 +25,12 @@ final class ColumnBuilder {
   private final boolean mergesEqualValues;
   private final List<Object> values = new ArrayList<>();
   private final ObjectIntHashMap<Object> codes = new ObjectIntHashMap<>();
+  private final WorkMemory.Peak valueMemory = new WorkMemory.Peak();
+  private final LongConsumer take = WorkMemory.taker();
   private @Nullable Object lastValue;
   private int lastCode = NULL_CODE;
   private long heldBytes;
-  private long takenBytes;
+
   private long[] cells = new long[16];
 
   ColumnBuilder(Output output, boolean isGroupKey) {
@@ -62,12 +65,15 @@ final class ColumnBuilder {
       codes.indexInsert(slot, value, values.size());
     }
     values.add(value);
-    heldBytes += bytes(value);
-    if (heldBytes > takenBytes) {
-      WorkMemory.take(2 * heldBytes - takenBytes);
-      takenBytes = 2 * heldBytes;
+    if (field != Field.ATTRIBUTES) {
+      hold(value);
     }
     return values.size() - 1;
+  }
+
+  private void hold(Object value) {
+    heldBytes += bytes(value);
+    valueMemory.reach(2 * heldBytes);
   }
 
   private static long bytes(Object value) {
@@ -86,10 +92,14 @@ final class ColumnBuilder {
 
   void set(int row, long cell) {
     if (row == cells.length) {
-      WorkMemory.take(2L * 3 * row * Long.BYTES);
+      take.accept(2L * 3 * row * Long.BYTES);
       cells = Arrays.copyOf(cells, 4 * row);
     }
     cells[row] = cell;
+    // Attributes travel whole with each row, even where rows share them.
+    if (field == Field.ATTRIBUTES && cell != NULL_CODE) {
+      hold(values.get((int) cell));
+    }
   }
 
   long get(int row) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
@@ -27,6 +28,7 @@ public final class RowGroups extends RowCollector {
   private final List<Measure> measures;
   private final boolean covers;
   private final long[] key;
+  private final LongConsumer take = WorkMemory.taker();
 
   /** Open addressing; holds a group's number plus one. */
   private int[] slots = new int[64];
@@ -122,7 +124,7 @@ public final class RowGroups extends RowCollector {
   }
 
   private void grow() {
-    WorkMemory.take((long) totals.length * Long.BYTES + (long) slots.length * Integer.BYTES);
+    take.accept((long) totals.length * Long.BYTES + (long) slots.length * Integer.BYTES);
     totals = Arrays.copyOf(totals, 2 * totals.length);
     slots = new int[2 * slots.length];
     for (int group = 0; group < rows; group++) {

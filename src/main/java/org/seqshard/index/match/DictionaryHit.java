@@ -9,6 +9,9 @@ import org.seqshard.index.text.Positions;
 
 /** A match in a dictionary's text or an edit's, and what holds for all its carriers. */
 final class DictionaryHit {
+  /** The heap that one takes, with its place in a list but without its verdicts. */
+  static final int BYTES = 128;
+
   final Matcher matcher;
   final int offset;
 
@@ -55,6 +58,11 @@ final class DictionaryHit {
   /** Where it starts in a lane that carries it. */
   int position(Positions positions, int lane) {
     return offset + positions.shift(positions.span(lane, spanOffset()));
+  }
+
+  /** As if it shared them with no other hit. */
+  int verdictBytes() {
+    return onPlus.bytes() + (onMinus == onPlus ? 0 : onMinus.bytes());
   }
 
   boolean isRuledOut() {

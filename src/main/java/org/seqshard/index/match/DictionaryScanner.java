@@ -51,6 +51,7 @@ final class DictionaryScanner {
 
   private final long[] editText = new long[Edit.TEXT_WORDS];
   private final LongArrayList found = new LongArrayList();
+  private final WorkMemory.Peak foundMemory = new WorkMemory.Peak();
 
   DictionaryScanner(List<Pattern> patterns, Expander expander, Cancellation cancellation) {
     this.patterns = patterns;
@@ -142,6 +143,7 @@ final class DictionaryScanner {
       for (int sieve = 0; sieve < sievesInUse; sieve++) {
         sieves.get(sieve).find(patterns.get(pattern).probe(), pattern, found);
       }
+      foundMemory.reach((long) Long.BYTES * found.buffer.length);
       if (found.size() >= FLUSH_CANDIDATES) {
         flush();
       }

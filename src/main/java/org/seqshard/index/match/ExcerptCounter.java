@@ -2,8 +2,10 @@ package org.seqshard.index.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.text.Edit;
 import org.seqshard.index.text.Excerpt;
 
@@ -19,6 +21,8 @@ final class ExcerptCounter {
   private int[] edits = {};
   private int[] anchors = {};
   private @Nullable Verdict[] verdicts = {};
+  private int lastChanges;
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
 
   ExcerptCounter(SampleCounts counts) {
     this.counts = counts;
@@ -27,6 +31,7 @@ final class ExcerptCounter {
   /** False, with nothing counted, if some hit needs its block after all. */
   boolean count(Excerpt excerpt, Matcher matcher, int offset, FamilyVerdicts family) {
     if (edits.length < excerpt.endEdit()) {
+      WorkMemory.take(3L * Integer.BYTES * (2L * excerpt.endEdit() - edits.length));
       edits = new int[2 * excerpt.endEdit()];
       anchors = new int[edits.length];
       verdicts = new Verdict[edits.length];
@@ -40,12 +45,17 @@ final class ExcerptCounter {
     if (usual.unsure() != null) {
       return false;
     }
+    Arrays.fill(verdicts, 0, lastChanges, null);
+    lastChanges = changes;
+    long verdictBytes = 0;
     for (int i = 0; i < changes; i++) {
       if (anchors[i] != offset) {
         Verdict inserted = family.judge(anchors[i], offset, matcher.pattern(), 0, Strand.PLUS);
         if (inserted.unsure() != null) {
           return false;
         }
+        verdictBytes += inserted.bytes();
+        memory.reach(verdictBytes);
         verdicts[i] = inserted;
       }
     }

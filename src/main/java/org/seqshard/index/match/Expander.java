@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.range.BinRange;
@@ -26,6 +27,11 @@ final class Expander {
 
   /** A wave goes on to the end of a family, which would else be opened twice, but not past this. */
   private static final int MAX_WAVE_CANDIDATES = 4096;
+
+  /** A site may have bitmaps of all samples, so sites are settled once they take this much. */
+  private static final int SITE_BYTES_AT_ONCE = 128 << 10;
+
+  private static final int MATCHER_BYTES = 80;
 
   /** A family's candidates, from one index up to another, and what is open of it so far. */
   private record Marked(int key, int from, int to, FamilyVerdicts verdicts) {}
@@ -48,6 +54,7 @@ final class Expander {
 
   private final List<Site> sites = new ArrayList<>();
   private final List<LongMatches.Probed> longCandidates = new ArrayList<>();
+  private final WorkMemory.Peak siteMemory = new WorkMemory.Peak();
   private @Nullable TextIndex text;
 
   Expander(
@@ -179,8 +186,8 @@ final class Expander {
 
   private void expandFamily(Opened family) {
     Marked candidates = family.candidates();
-    sites.clear();
-    longCandidates.clear();
+    List<Block> blocks = family.text().blocks();
+    int siteBytes = 0;
     for (int i = candidates.from(); i < candidates.to(); i++) {
       int offset = Candidate.offset(kept.get(i));
       Matcher matcher = matcher(Candidate.pattern(kept.get(i)));
@@ -189,10 +196,22 @@ final class Expander {
       } else if (matcher.isLong()) {
         longCandidates.add(new LongMatches.Probed(matcher, offset));
       } else {
-        sites.add(new Site(matcher, offset, family.dictionary(), candidates.verdicts()));
+        var site = new Site(matcher, offset, family.dictionary(), candidates.verdicts());
+        sites.add(site);
+        siteBytes += site.bytes();
+        siteMemory.reach(siteBytes);
+      }
+      if (siteBytes > SITE_BYTES_AT_ONCE) {
+        settle(family, blocks);
+        siteBytes = 0;
       }
     }
-    List<Block> blocks = family.text().blocks();
+    settle(family, blocks);
+  }
+
+  /** Empties the lists of sites and of long candidates. */
+  private void settle(Opened family, List<Block> blocks) {
+    Marked candidates = family.candidates();
     if (shortcut != null) {
       shortcut.learn(candidates.key(), sites, family.dictionary(), blocks);
     }
@@ -207,12 +226,15 @@ final class Expander {
             .finish(longCandidates, verdicts.samples(), cancellation);
       }
     }
+    sites.clear();
+    longCandidates.clear();
   }
 
   private Matcher matcher(int pattern) {
     Matcher matcher = matchers[pattern];
     if (matcher == null) {
       matcher = Matcher.of(patterns.get(pattern));
+      WorkMemory.take((long) MATCHER_BYTES * matcher.windows().length);
       matchers[pattern] = matcher;
     }
     return matcher;

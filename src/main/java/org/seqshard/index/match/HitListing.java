@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.seqshard.common.Strand;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.TextTable;
@@ -24,7 +25,12 @@ final class HitListing {
   private static final int BATCH_CELLS = 1 << 16;
 
   /** Keeps a batch of long names or sequences within a message. */
-  private static final int BATCH_LETTERS = 1 << 19;
+  private static final int BATCH_TEXT_BYTES = 1 << 20;
+
+  /** As it is gathered, in its batch, and packed. */
+  private static final int CELL_BYTES = 20;
+
+  private static final int TEXT_BYTES = 72;
 
   private final Field[] fields;
   private final long[][] cells;
@@ -34,6 +40,7 @@ final class HitListing {
   private final List<String> texts = new ArrayList<>();
 
   private final ObjectIntHashMap<String> codes = new ObjectIntHashMap<>();
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private int letters;
   private int rows;
 
@@ -49,6 +56,8 @@ final class HitListing {
 
   void add(DictionaryHit hit, Strand strand, Lanes lanes, Carriers carriers) {
     int end = rows + carriers.size;
+    memory.reach(
+        (long) CELL_BYTES * end * fields.length + (long) TEXT_BYTES * texts.size() + letters);
     int length = hit.matcher.pattern().motifLength();
     for (int column = 0; column < fields.length; column++) {
       if (cells[column].length < end) {
@@ -69,7 +78,8 @@ final class HitListing {
       }
     }
     rows = end;
-    if (rows * Math.max(1, fields.length) >= BATCH_CELLS || letters > BATCH_LETTERS) {
+    if (rows * Math.max(1, fields.length) >= BATCH_CELLS
+        || letters + TEXT_BYTES * texts.size() > BATCH_TEXT_BYTES) {
       flush();
     }
   }

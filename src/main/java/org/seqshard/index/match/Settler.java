@@ -5,6 +5,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.text.Edit;
 import org.seqshard.index.text.EditTable;
 import org.seqshard.index.text.Prefetch;
@@ -40,6 +41,8 @@ final class Settler {
   private final int[] lackingEnds = new int[BATCH];
   private final int[] editedEnds = new int[BATCH];
 
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
+  private long hitBytes;
   private int size;
 
   Settler(HitOutput output, Prefetch prefetch) {
@@ -53,6 +56,7 @@ final class Settler {
     if (site.plain != null) {
       visit.fetchCore(prefetch);
     }
+    hold(site.bytes());
     sites[size] = site;
     visits[size++] = visit;
     if (size == BATCH) {
@@ -99,7 +103,13 @@ final class Settler {
     entries.elementsCount = 0;
     lacking.elementsCount = 0;
     edited.clear();
+    hitBytes = 0;
     size = 0;
+  }
+
+  private void hold(int bytes) {
+    hitBytes += bytes;
+    memory.reach(hitBytes + (long) Long.BYTES * entries.buffer.length);
   }
 
   /** Adds the entries under a site to the list. */
@@ -163,6 +173,8 @@ final class Settler {
 
   private void addEdited(@Nullable DictionaryHit hit, BlockVisit visit, long entry) {
     if (hit != null) {
+      boolean sharesVerdict = !edited.isEmpty() && edited.getLast().hit().onPlus == hit.onPlus;
+      hold(DictionaryHit.BYTES + (sharesVerdict ? 0 : hit.verdictBytes()));
       edited.add(new Edited(hit, carriers(visit, entry)));
     }
   }

@@ -9,6 +9,8 @@ import org.seqshard.index.text.Edit;
  * and so may that of any edit under it.
  */
 final class Site {
+  private static final int BYTES = 56;
+
   final Matcher matcher;
   final int offset;
 
@@ -31,6 +33,11 @@ final class Site {
     this.verdicts = verdicts;
     this.window = dictionary.window(offset);
     this.plain = hit(window, matcher.mismatches(0, window), null);
+  }
+
+  /** The heap that it takes at most. Every replica reckons the same. */
+  int bytes() {
+    return BYTES + (plain == null ? 0 : DictionaryHit.BYTES + plain.verdictBytes());
   }
 
   /** The hit in a window with so many mismatches, if it is one. Only a shifting edit is named. */

@@ -59,6 +59,10 @@ final class Verdict {
     return unsure;
   }
 
+  int bytes() {
+    return Long.BYTES * (passing.length + (unsure == null ? 0 : unsure.length));
+  }
+
   private long possible(int word) {
     return unsure == null ? passing[word] : passing[word] | unsure[word];
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Candidate;
@@ -61,7 +62,7 @@ public final class RegionScan {
         LabelBlocks.find(scan, range, rows);
         continue;
       }
-      new RegionScan(scan, range, rows, cancellation).read(scan);
+      WorkMemory.passing(() -> new RegionScan(scan, range, rows, cancellation).read(scan));
     }
     rows.finish();
   }

@@ -21,6 +21,7 @@ public final class Found implements LongConsumer {
 
   private final LongArrayList candidates = new LongArrayList();
   private final long limit;
+  private final LongConsumer take = WorkMemory.taker();
 
   public Found(long limit) {
     this.limit = limit;
@@ -32,7 +33,7 @@ public final class Found implements LongConsumer {
       throw new Overflow();
     }
     if (candidates.size() == candidates.buffer.length) {
-      WorkMemory.take((long) candidates.size() * Long.BYTES);
+      take.accept((long) candidates.size() * Long.BYTES);
     }
     candidates.add(candidate);
   }
@@ -44,6 +45,7 @@ public final class Found implements LongConsumer {
 
   /** The same of a list, which it leaves in disorder. */
   public static long[] distinct(LongArrayList candidates) {
+    WorkMemory.take(2L * candidates.size() * Long.BYTES);
     long[] sorted = sorted(candidates.buffer, candidates.size());
     int distinct = 0;
     for (int i = 0; i < candidates.size(); i++) {

@@ -71,6 +71,7 @@ public final class LocalSuffixes {
       var lookups = new LongArrayList();
       double chanceCandidates = 0;
       for (int i = 0; i < patterns.size(); i++) {
+        cancellation.check();
         Probe probe = patterns.get(i).probe();
         Optional<SeedPlan> plan = SeedPlanner.plan(probe, runs.target);
         if (plan.isEmpty()) {

@@ -6,12 +6,16 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Probe;
 import org.seqshard.index.store.StoredFile;
 
 /** The runs of one suffix range, open for seeks. Cheap to open, and thread-safe. */
 public final class SuffixRange {
+  /** Itself as it was gathered, its sorted copy, and its probe. */
+  private static final int BYTES_A_LOOKUP = 32;
+
   private final List<StoredFile> files;
   private final List<RunLayout> layouts;
 
@@ -42,6 +46,7 @@ public final class SuffixRange {
       @Nullable NearMisses doubted,
       Cancellation cancellation,
       LongConsumer sink) {
+    WorkMemory.take((long) BYTES_A_LOOKUP * lookups.length);
     // In key order, look-ups that share pages follow one another.
     long[] sorted = lookups.clone();
     Arrays.sort(sorted);
@@ -49,7 +54,10 @@ public final class SuffixRange {
     Arrays.setAll(probeOfLookup, i -> probes.apply(Lookup.pattern(sorted[i])));
     for (int i = 0; i < files.size(); i++) {
       var run = new Run(files.get(i), layouts.get(i));
-      new RunSeek(run, sorted.length, doubted, cancellation, sink).seek(sorted, probeOfLookup);
+      WorkMemory.passing(
+          () ->
+              new RunSeek(run, sorted.length, doubted, cancellation, sink)
+                  .seek(sorted, probeOfLookup));
     }
   }
 }

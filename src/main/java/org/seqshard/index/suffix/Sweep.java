@@ -6,6 +6,7 @@ import static org.seqshard.index.suffix.RunLayout.LINE_ENTRIES;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.seqshard.common.WorkMemory;
 
 /**
  * A checked copy of the table and the right sieves of a stretch of buckets, which rules out most
@@ -30,6 +31,7 @@ final class Sweep {
 
   private final Run run;
   private final Lines lines;
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private byte[] copy = {};
   private int firstBucket;
   private int endBucket;
@@ -58,6 +60,7 @@ final class Sweep {
       return;
     }
     if (copy.length < (allLines + 1) * Lines.BYTES) {
+      memory.reach((allLines + 1L) * Lines.BYTES);
       copy = new byte[(allLines + 1) * Lines.BYTES];
     }
     int at = lines.copy(run.bucketAt(first), tableLines, copy, 0);

@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.query.shard.RowCodec;
 import org.seqshard.query.shard.ShardService;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardReply;
@@ -18,7 +19,11 @@ final class Call {
   /** Something that happened to a call. */
   sealed interface Event {}
 
-  record Replied(Call call, ShardReply reply) implements Event {}
+  /** With the heap that the reply takes. */
+  record Replied(Call call, ShardReply reply, long bytes) implements Event {}
+
+  /** A reply found no memory. */
+  record Dropped(SeqshardException why) implements Event {}
 
   record Ended(Call call, @Nullable SeqshardException error) implements Event {}
 
@@ -35,6 +40,7 @@ final class Call {
   private volatile long busyNanos;
   private volatile long heldNanos;
   private volatile boolean answered;
+  private long progressNanos;
   private boolean isLong;
   private long workNanos;
   private boolean timed;
@@ -43,6 +49,7 @@ final class Call {
 
   Call(NodeLink node, List<NeededRange> needs, boolean delegated, Inbox events, long now) {
     this.startNanos = now;
+    this.progressNanos = now;
     this.node = node;
     this.needs = needs;
     this.delegated = delegated;
@@ -50,9 +57,9 @@ final class Call {
     this.pipe = delegated ? node.sumPipe() : node.shardPipe();
   }
 
-  void start(RangeWork errand) {
+  void start(RangeWork errand, String user, int window) {
     ShardRequest work = errand.work();
-    var request = work.toBuilder();
+    var request = work.toBuilder().setUser(user).setWindow(window);
     for (NeededRange need : needs) {
       need.sentIn(this);
       request.addRanges(need.rest());
@@ -109,8 +116,18 @@ final class Call {
     return isLong;
   }
 
-  void markLong() {
-    isLong = true;
+  /** Takes each of its replies. */
+  void progressed(ShardReply reply, long now) {
+    progressNanos = now;
+    isLong |= reply.getSpentNanos() > 0;
+    if (reply.getSlowness() > 0) {
+      node.ranAt(reply.getSlowness(), now);
+    }
+  }
+
+  /** The time since its last reply, or its start. */
+  long quietNanos(long now) {
+    return now - progressNanos;
   }
 
   /** The CPU time that it is expected to take. */
@@ -174,12 +191,14 @@ final class Call {
       heldNanos = answer.getHeldNanos();
       answered = true;
     }
-    var replied = new Replied(this, answer.getReply());
+    ShardReply reply = answer.getReply();
+    var replied =
+        new Replied(
+            this, reply, reply.getCandidates().size() + RowCodec.heapBytes(reply.getRows()));
     if (!answer.getEnd()) {
       events.add(replied);
       return;
     }
-    ShardReply reply = answer.getReply();
     events.addEnd(replied, reply.getOverflow() || reply.getRangesCount() < needs.size());
   }
 

@@ -80,7 +80,9 @@ record Directories(Layout layout, Scatter.Context context) {
             .map(NeededRange::whole)
             .toList();
     return ScanRunner.rows(
-        RangeWork.of(ShardRequest.newBuilder().setLocate(work), needs, 0), context, _ -> {});
+        RangeWork.of(ShardRequest.newBuilder().setLocate(work), needs, 0),
+        context,
+        context.account()::charge);
   }
 
   static long number(RowBatch batch, int column, int row) {

@@ -41,7 +41,7 @@ final class Explanation {
     return "seek (%s)\nlook-ups in %s%s\nthen the bin ranges that hold candidates, or %s if over %d"
         .formatted(
             costs,
-            ranges("suffix", plan.seek().needs().stream().map(NeededRange::route).toList()),
+            ranges("suffix", plan.seek(_ -> {}).needs().stream().map(NeededRange::route).toList()),
             plan.track().isEmpty() ? "" : " of the track " + plan.track(),
             inBins,
             plan.maxCandidates());

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -18,6 +17,7 @@ import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.query.gateway.MissingRanges.Example;
@@ -51,7 +51,7 @@ public final class Gateway {
     this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;
-    this.shared = new NodeLink.Shared(network);
+    this.shared = new NodeLink.Shared(network, MemoryBudget.OF_HEAP, this::renewed);
     this.connectAhead = new ConnectAhead(network.clock());
     this.maxFanOut = maxFanOut;
   }
@@ -90,11 +90,10 @@ public final class Gateway {
       Account account) {
     state.requireMigrated();
     Layout layout = layout(state);
-    Scatter.Context context =
-        context(layout, dataset, cancellation, account::queued, MissingRanges::error);
+    Scatter.Context context = context(layout, dataset, cancellation, account, MissingRanges::error);
     return new ClusterEngine(
         dataset,
-        new ScanRunner(layout, dataset, search, context, account),
+        new ScanRunner(layout, dataset, search, context),
         new Directories(layout, context),
         knownChroms,
         account::charge);
@@ -115,14 +114,19 @@ public final class Gateway {
     Scatter.rollCall(
         layout.routes().toList(),
         context(
-            layout, state.dataset(), new Cancellation(), _ -> {}, MissingRanges::withoutMajority),
+            layout,
+            state.dataset(),
+            new Cancellation(),
+            Account.NONE,
+            MissingRanges::withoutMajority),
         left);
   }
 
   /** Has a replica of each range open it, as far as that succeeds in the time. */
   public void meetReplicas(CatalogState state, Duration limit) {
     try {
-      Scatter.rollCall(layout(state).routes().toList(), direct(new Cancellation()), limit);
+      Scatter.rollCall(
+          layout(state).routes().toList(), direct(new Cancellation(), Account.NONE), limit);
     } catch (SeqshardException _) {
       // The queries that need those ranges will name them.
     }
@@ -132,25 +136,31 @@ public final class Gateway {
       Layout layout,
       Dataset dataset,
       Cancellation cancellation,
-      LongConsumer queued,
+      Account account,
       BiFunction<List<Route>, Example, SeqshardException> error) {
-    var directories = new Directories(layout, direct(cancellation));
+    var directories = new Directories(layout, direct(cancellation, Account.NONE));
     return new Scatter.Context(
         shared,
         maxFanOut,
         cancellation,
-        queued,
+        account,
         routes -> error.apply(routes, Example.find(dataset, directories)));
   }
 
   /** For work that is itself part of a scatter: it uses no delegate, and looks up no loci. */
-  Scatter.Context direct(Cancellation cancellation) {
+  Scatter.Context direct(Cancellation cancellation, Account account) {
     return new Scatter.Context(
         shared,
         Integer.MAX_VALUE,
         cancellation,
-        _ -> {},
+        account,
         routes -> MissingRanges.error(routes, Example.NONE));
+  }
+
+  /** A query may run for a day, and outlast all the replicas that its state names. */
+  private Route renewed(Route route) {
+    Route now = currentLayout().route(route.range().getId(), _ -> true);
+    return now == null ? route : route.alsoOn(now);
   }
 
   Layout currentLayout() {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Timing;
@@ -18,10 +19,13 @@ final class NeededRange {
   /** A longer gap between two looks is this node's own delay. */
   private static final long LONGEST_LOOK_NANOS = 2 * Scatter.LONGEST_WAIT_NANOS;
 
+  /** A replica that has turned the work down so often is not waited for any more. */
+  private static final int MOST_REFUSALS = 10;
+
   /** The refusal is what the replica last said, if it has the files but did not do the work. */
   private record Failures(int count, long lastNanos, @Nullable SeqshardException refusal) {}
 
-  private final Route route;
+  private Route route;
   private final RangeRead read;
   private final List<Call> calls = new ArrayList<>(2);
   private final Map<NodeLink, Failures> failures = new HashMap<>();
@@ -53,6 +57,14 @@ final class NeededRange {
     return route;
   }
 
+  void renewRoute(UnaryOperator<Route> renew) {
+    route = renew.apply(route);
+  }
+
+  int itemBytes() {
+    return read.getItems().size();
+  }
+
   boolean done() {
     return done;
   }
@@ -64,6 +76,12 @@ final class NeededRange {
   /** Whether no replica is answering at the moment. */
   boolean stuck() {
     return stuck && !done && (silentNanos > 0 || waitedNanos > Timing.LOST_IF_SILENT);
+  }
+
+  /** Whether that has lasted too long to be a passing delay. */
+  boolean longStuck() {
+    return stuck()
+        && (refusedNanos > Timing.LOST_IF_REFUSED || waitedNanos > Timing.LOST_IF_SILENT);
   }
 
   /** What is still to be read. */
@@ -83,10 +101,15 @@ final class NeededRange {
     partsTaken++;
     done = last;
     stuck = false;
+    failures.clear();
   }
 
   void sentIn(Call call) {
     calls.add(call);
+  }
+
+  boolean isAskedIn(Call call) {
+    return calls.contains(call);
   }
 
   /** The error is null unless the call failed for this range. */
@@ -128,9 +151,7 @@ final class NeededRange {
     boolean allFailed = true;
     boolean allTried = true;
     for (NodeLink replica : route.replicas()) {
-      Call call = callTo(replica);
-      boolean working = call != null && call.overNanos(Timing.RETRY_GAP, now);
-      boolean failed = failures(replica) > 0 && !working;
+      boolean failed = isFailing(replica, now);
       if (!replica.suspect(now) && !failed) {
         if (replica.connected()) {
           stuck = false;
@@ -149,6 +170,17 @@ final class NeededRange {
     return refusedNanos > Timing.LOST_IF_REFUSED
         || silentNanos > Timing.LOST_IF_SILENT
         || waitedNanos > Timing.LOST_IF_UNREACHED;
+  }
+
+  /** A failure of long ago says nothing: the replica may have been restarted since. */
+  private boolean isFailing(NodeLink replica, long now) {
+    Failures failed = failures.get(replica);
+    if (failed == null || now - failed.lastNanos > Timing.LOST_IF_SILENT) {
+      return false;
+    }
+    Call call = callTo(replica);
+    boolean working = call != null && call.overNanos(Timing.RETRY_GAP, now);
+    return !working || (failed.refusal != null && failed.count >= MOST_REFUSALS);
   }
 
   private @Nullable Call callTo(NodeLink replica) {

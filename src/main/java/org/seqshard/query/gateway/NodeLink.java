@@ -3,10 +3,13 @@ package org.seqshard.query.gateway;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Peer;
+import org.seqshard.cluster.net.Timing;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.wire.PartialSumGrpc;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardGrpc;
@@ -16,12 +19,35 @@ import org.seqshard.wire.ShardRequest;
  * This gateway's streams to one node. What they show goes to the node's {@link Peer}. Thread-safe.
  */
 final class NodeLink implements Peer.Line {
-  /** What all links of one gateway share. */
-  record Shared(Network network, Handshakes handshakes, HedgeBudget hedges) {
+  /**
+   * What all links of one gateway share.
+   *
+   * @param memory pays for what is on its way to and from the shards
+   * @param renew adds to a route the replicas that its range has gained since
+   */
+  record Shared(
+      Network network,
+      Handshakes handshakes,
+      HedgeBudget hedges,
+      MemoryBudget memory,
+      UnaryOperator<Route> renew) {
     Shared(Network network) {
-      this(network, new Handshakes(), new HedgeBudget(network.health().usual()));
+      this(network, MemoryBudget.OF_HEAP, route -> route);
+    }
+
+    Shared(Network network, MemoryBudget memory, UnaryOperator<Route> renew) {
+      this(network, new Handshakes(), new HedgeBudget(network.health().usual()), memory, renew);
+    }
+
+    MemoryBudget.Lease lease() {
+      return memory.new Lease("Asking the shards");
     }
   }
+
+  /** How long it counts against a node that it ran slowly. */
+  private static final long SLOWNESS_MEMORY_NANOS = 30 * Timing.SECOND;
+
+  private record Slowness(double times, long atNanos) {}
 
   private final Network network;
   private final Peer peer;
@@ -30,6 +56,7 @@ final class NodeLink implements Peer.Line {
   private final Pipe.@Nullable Opener ownShard;
   private volatile @Nullable Pipe shardPipe;
   private @Nullable Pipe sumPipe;
+  private volatile @Nullable Slowness slowness;
 
   /** The link to the gateway's own node gets its shard service, and calls that with no socket. */
   NodeLink(
@@ -136,6 +163,21 @@ final class NodeLink implements Peer.Line {
     if (!isOwn()) {
       network.health().usual().add(nanos);
     }
+  }
+
+  /** The node says that its work takes so many times its CPU time. */
+  void ranAt(double times, long now) {
+    slowness = new Slowness(times, now);
+  }
+
+  /** What it last said of that. It fades to 1, so that the node is tried again. */
+  double slowness(long now) {
+    Slowness last = slowness;
+    return last == null
+        ? 1
+        : 1
+            + (last.times - 1)
+                * Math.exp((double) Math.min(0, last.atNanos - now) / SLOWNESS_MEMORY_NANOS);
   }
 
   void heard(boolean first) {

@@ -40,6 +40,18 @@ final class PartialSumService extends PartialSumGrpc.PartialSumImplBase {
                 () -> WorkMemory.call(MemoryBudget.OF_SHARDS, () -> gather(request, replies))));
   }
 
+  private static Account onBehalfOf(String user) {
+    return new Account() {
+      @Override
+      public void charge(double cpuNanos) {}
+
+      @Override
+      public String user() {
+        return user;
+      }
+    };
+  }
+
   private ShardReply gather(ShardRequest request, Replies replies) {
     Layout layout = gateway.currentLayout();
     List<NeededRange> needs = new ArrayList<>();
@@ -52,7 +64,10 @@ final class PartialSumService extends PartialSumGrpc.PartialSumImplBase {
     var errand = new RangeWork(request.toBuilder().clearRanges().build(), needs);
     var totals = new Totals(request.getScan().getScan());
     try (RowSource rows =
-        ScanRunner.rows(errand, gateway.direct(replies.cancellation()), replies::spent)) {
+        ScanRunner.rows(
+            errand,
+            gateway.direct(replies.cancellation(), onBehalfOf(request.getUser())),
+            replies::spent)) {
       for (RowBatch batch = rows.next(); batch != null; batch = rows.next()) {
         totals.add(batch);
       }

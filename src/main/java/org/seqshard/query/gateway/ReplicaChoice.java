@@ -97,13 +97,13 @@ final class ReplicaChoice {
               + FAILED_BEFORE * need.failures(node)
               + (node.upInCatalog() ? 0 : DOWN);
       List<NeededRange> assigned = byNode.get(node);
+      long workNanos = rangeNanos * (assigned == null ? 1 : assigned.size() + 1);
       long waitNanos =
           node.delayNanos(now)
+              + (long) (workNanos * node.slowness(now))
               + (node.connected() ? 0 : HANDSHAKE_NANOS)
               + STEP_NANOS * (sound + node.openCalls())
-              + (assigned != null
-                  ? assigned.size() * rangeNanos
-                  : node.isOwn() ? 0 : NEW_CALL_NANOS);
+              + (assigned != null || node.isOwn() ? 0 : NEW_CALL_NANOS);
       long penalty = doubt + Math.min(waitNanos, DOWN - 1);
       if (penalty < least) {
         least = penalty;

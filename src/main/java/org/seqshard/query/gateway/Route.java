@@ -1,6 +1,7 @@
 package org.seqshard.query.gateway;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.wire.Range;
@@ -22,5 +23,24 @@ record Route(Range range, RangeRead whole, List<NodeLink> replicas, long bytes, 
         range.getFilesList().stream()
             .filter(file -> LocalSuffixes.KINDS.containsValue(file.getKind()))
             .count());
+  }
+
+  /**
+   * The same files, on the replicas of a later route of the range as well. Those may lack the
+   * files, and then refuse.
+   */
+  Route alsoOn(Route later) {
+    if (replicas.containsAll(later.replicas)) {
+      return this;
+    }
+    List<NodeLink> all =
+        Stream.concat(replicas.stream(), later.replicas.stream()).distinct().toList();
+    List<String> names = all.stream().map(node -> node.peer().name()).toList();
+    return new Route(
+        range.toBuilder().clearReplicas().addAllReplicas(names).build(),
+        whole,
+        all,
+        bytes,
+        localRuns);
   }
 }

@@ -2,12 +2,14 @@ package org.seqshard.query.gateway;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.util.concurrent.AtomicDouble;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
@@ -39,6 +41,14 @@ final class ScanRunner {
   private static final double ROW_NANOS = 1000;
   static final double CALL_NANOS = 600_000;
 
+  /** While they are sorted: in a list, in its scratch copy, and once each. */
+  private static final int CANDIDATE_BYTES = 3 * Long.BYTES;
+
+  private static final int PATTERNS_A_CHARGE = 128;
+
+  /** The candidates of a seek, packed for the bin ranges that hold them. */
+  private record Sought(List<NeededRange> needs, int candidates) {}
+
   private final Layout layout;
   private final Dataset dataset;
   private final Search search;
@@ -46,9 +56,8 @@ final class ScanRunner {
   private final Account account;
   private volatile boolean hasRead;
 
-  ScanRunner(
-      Layout layout, Dataset dataset, Search search, Scatter.Context context, Account account) {
-    this.account = account;
+  ScanRunner(Layout layout, Dataset dataset, Search search, Scatter.Context context) {
+    this.account = context.account();
     this.layout = layout;
     this.dataset = dataset;
     this.search = search;
@@ -79,12 +88,37 @@ final class ScanRunner {
   /** Nothing if the seek finds more candidates than the plan allows. */
   Optional<RowSource> matchesBySeek(Scan scan, SearchPlan plan) {
     double each = CANDIDATE_NANOS + CANDIDATE_SAMPLE_NANOS * dataset.samples().size();
-    return seek(plan)
-        .map(found -> read(scan, Candidates.SENT, byBinRange(found), each * found.length));
+    try (MemoryBudget.Lease memory = context.shared().lease()) {
+      Sought sought = seek(plan);
+      if (sought == null) {
+        return Optional.empty();
+      }
+      // The query may have to wait for a place before it sends them.
+      memory.take(sought.needs.stream().mapToLong(NeededRange::itemBytes).sum());
+      return Optional.of(read(scan, Candidates.SENT, sought.needs, each * sought.candidates));
+    }
   }
 
   SearchPlan plan(Scan scan) {
-    return new SearchPlan(scan, dataset, layout.sections(), search);
+    return new SearchPlan(scan, dataset, layout.sections(), search, new Planning());
+  }
+
+  /** Run for each pattern that is planned. A degenerate one can take milliseconds. */
+  private final class Planning implements Runnable {
+    private int patterns;
+    private long sinceNanos;
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are not preempted.
+    public void run() {
+      context.cancellation().check();
+      if (++patterns % PATTERNS_A_CHARGE == 1) {
+        sinceNanos = System.nanoTime();
+      } else if (patterns % PATTERNS_A_CHARGE == 0) {
+        account.charge((double) (System.nanoTime() - sinceNanos));
+        Thread.yield();
+      }
+    }
   }
 
   /** The bin ranges that can hold rows of the scan. */
@@ -99,21 +133,31 @@ final class ScanRunner {
         : bins.routes();
   }
 
-  /** The candidates, sorted and distinct, unless there are so many that another way is better. */
-  private Optional<long[]> seek(SearchPlan plan) {
-    RangeWork errand = plan.seek();
-    LongConsumer spent = prepaid(errand, plan.seekNanos());
-    var found = new LongArrayList();
-    try (var scatter = new Scatter(errand, context)) {
-      for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
-        spent.accept(reply.getSpentNanos());
-        CandidateCodec.unpack(reply.getCandidates(), found);
-        if (reply.getOverflow() || found.size() > plan.maxCandidates()) {
-          return Optional.empty();
+  /** Null if there are so many candidates that another way is better. */
+  private @Nullable Sought seek(SearchPlan plan) {
+    try (MemoryBudget.Lease memory = context.shared().lease()) {
+      RangeWork errand = plan.seek(memory::take);
+      LongConsumer spent = prepaid(errand, plan.seekNanos());
+      // Packed they are small, and a query that has unpacked them waits for nothing.
+      List<ByteString> packed = new ArrayList<>();
+      int count = 0;
+      try (var scatter = new Scatter(errand, context)) {
+        for (ShardReply reply = scatter.next(); reply != null; reply = scatter.next()) {
+          spent.accept(reply.getSpentNanos());
+          count += CandidateCodec.count(reply.getCandidates());
+          if (reply.getOverflow() || count > plan.maxCandidates()) {
+            return null;
+          }
+          memory.take(reply.getCandidates().size());
+          packed.add(reply.getCandidates());
         }
       }
+      memory.take((long) CANDIDATE_BYTES * count);
+      var found = new LongArrayList(count);
+      packed.forEach(some -> CandidateCodec.unpack(some, found));
+      long[] distinct = Found.distinct(found);
+      return new Sought(byBinRange(distinct), distinct.length);
     }
-    return Optional.of(Found.distinct(found));
   }
 
   private List<NeededRange> byBinRange(long[] candidates) {

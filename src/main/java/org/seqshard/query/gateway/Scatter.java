@@ -12,13 +12,14 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.net.Clock;
 import org.seqshard.cluster.net.Timing;
 import org.seqshard.cluster.net.UsualDelay;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.ShardReply;
 import org.seqshard.wire.ShardRequest;
@@ -27,8 +28,8 @@ import org.seqshard.wire.ShardRequest;
  * Sends an errand to replicas and hands on their replies, so that each part of each range comes
  * exactly once however often it was asked for. Used by one thread.
  *
- * <p>A range is asked of another replica when its call fails, when its node is suspect, and, within
- * the hedge budget, when its call is {@link Stragglers late}.
+ * <p>A range is asked of another replica when its call fails, when its node is suspect or crawls,
+ * and, within the hedge budget, when its call is {@link Stragglers late}.
  *
  * <p>It is a state machine: {@link #poll} never blocks, and {@link #next} adds the waiting.
  */
@@ -41,8 +42,10 @@ final class Scatter implements AutoCloseable {
   /** While something is amiss, the next look comes after this part of the scatter's age. */
   private static final int LOOKS_PER_AGE = 4;
 
-  /** Each open stream may have a few batches waiting here. */
+  /** A listing has at most so many streams, which share so many batches on their way. */
   private static final int MAX_STREAMS = 16;
+
+  private static final int MAX_BATCHES_A_STREAM = 4;
 
   private static final Set<ErrorCode> WORTH_ANOTHER_TRY =
       Set.of(
@@ -52,16 +55,12 @@ final class Scatter implements AutoCloseable {
           ErrorCode.OVERLOADED,
           ErrorCode.INTERNAL);
 
-  /**
-   * What a scatter shares with the other scatters of its query.
-   *
-   * @param queued is told for how many nanoseconds each scatter stood in queues
-   */
+  /** What a scatter shares with the other scatters of its query. */
   record Context(
       NodeLink.Shared shared,
       int maxFanOut,
       Cancellation cancellation,
-      LongConsumer queued,
+      Account account,
       Function<List<Route>, SeqshardException> unavailable) {}
 
   private final RangeWork errand;
@@ -70,12 +69,18 @@ final class Scatter implements AutoCloseable {
   private final HedgeBudget hedges;
   private final Map<Integer, NeededRange> open = new HashMap<>();
   private final SequencedSet<Call> calls = new LinkedHashSet<>();
-  private final Inbox events = new Inbox();
+  private final MemoryBudget.Lease memory;
+  private final Inbox events;
+  private final Runnable stopResting;
   private final Stragglers stragglers;
   private final long startNanos;
   private final int firstCalls;
   private long lookNanos;
   private long neededNanos;
+  private long lostSinceNanos;
+  private boolean someLost;
+  private int mostStreams = MAX_STREAMS;
+  private int window;
   private int callsMade;
   private boolean lookPutOff;
 
@@ -85,8 +90,16 @@ final class Scatter implements AutoCloseable {
     this.clock = context.shared.network().clock();
     this.hedges = context.shared.hedges();
     this.startNanos = clock.nanos();
-    errand.needs().forEach(need -> open.put(need.route().range().getId(), need));
+    this.memory = context.shared.lease();
+    this.events = new Inbox(memory);
+    long itemBytes = 0;
+    for (NeededRange need : errand.needs()) {
+      open.put(need.route().range().getId(), need);
+      itemBytes += need.itemBytes();
+    }
     launch(errand.work().getScan().getCombine(), startNanos);
+    memory.insist(itemBytes);
+    this.stopResting = errand.streams() ? context.account.beforeEachWait(this::rest) : () -> {};
     this.firstCalls = callsMade;
     UsualDelay usual = context.shared.network().health().usual();
     this.stragglers = new Stragglers(usual, calls.size());
@@ -101,13 +114,18 @@ final class Scatter implements AutoCloseable {
       events.sleepThrough(endsToWait());
       events.onEvent(() -> LockSupport.unpark(waiter));
       if (events.isEmpty()) {
+        long before = clock.nanos();
         LockSupport.parkNanos(this, waitNanos());
+        context.account.slept(clock.nanos() - before);
       }
       events.onEvent(null);
       if (waiter.isInterrupted()) {
         throw new SeqshardException(ErrorCode.CANCELLED, "The query was interrupted.");
       }
       reply = poll();
+    }
+    if (reply == null) {
+      close();
     }
     return reply;
   }
@@ -135,12 +153,14 @@ final class Scatter implements AutoCloseable {
         }
         case Call.Due(Call call, ShardRequest request) -> call.startOwn(request);
         case Call.Ended ended -> ended(ended.call(), ended.error());
-        case Call.Replied(Call call, ShardReply reply) -> {
+        case Call.Dropped(SeqshardException why) -> narrow(why);
+        case Call.Replied(Call call, ShardReply reply, _) -> {
+          call.progressed(reply, clock.nanos());
           if (errand.streams() && reply.hasRows()) {
             call.readOn();
           }
           if (reply.getSpentNanos() > 0) {
-            call.markLong();
+
             return reply;
           }
           if (take(call, reply)) {
@@ -150,6 +170,35 @@ final class Scatter implements AutoCloseable {
       }
     }
     return null;
+  }
+
+  /**
+   * Ends the calls and drops what they have sent, so that a listing that waits holds nothing here
+   * or on the shards. The next poll asks for the parts that are left.
+   */
+  private void rest() {
+    long now = clock.nanos();
+    List.copyOf(calls).forEach(call -> withdraw(call, now));
+    events.clear();
+    lookNanos = now;
+  }
+
+  private void withdraw(Call call, long now) {
+    calls.remove(call);
+    call.cancel(now);
+    call.needs().forEach(need -> need.ended(call, null, now));
+  }
+
+  /** Short of memory, a listing goes on a batch at a time, as one of the few heavy queries. */
+  private void narrow(SeqshardException why) {
+    if (!errand.streams()) {
+      throw why;
+    }
+    rest();
+    context.account.becomeHeavy();
+    mostStreams = 1;
+    window = 1;
+    events.takeAll();
   }
 
   boolean isDone() {
@@ -188,7 +237,7 @@ final class Scatter implements AutoCloseable {
           throw e;
         }
         if (scatter.errand.needs().stream().anyMatch(NeededRange::stuck)) {
-          throw scatter.givenUp();
+          throw scatter.givenUp(NeededRange::stuck);
         }
       }
     }
@@ -227,10 +276,26 @@ final class Scatter implements AutoCloseable {
     }
     neededNanos = Math.max(neededNanos, call.neededNanos());
     if (isDone() && !errand.streams()) {
-      context.queued.accept(Math.max(0, now - startNanos - neededNanos));
+      context.account.queued(Math.max(0, now - startNanos - neededNanos));
       SlowSteps.ended(errand, callsMade, call, calls, startNanos, now);
+    } else if (callsMade > firstCalls && !reply.getMore()) {
+      withdrawBeaten(call, now);
     }
     return true;
+  }
+
+  /** Ends the calls whose answers would be dropped, now that another has answered. */
+  private void withdrawBeaten(Call winner, long now) {
+    for (Call call : List.copyOf(calls)) {
+      boolean beaten =
+          errand.streams()
+              ? call.needs().stream().allMatch(NeededRange::done)
+              : call.needs().stream().anyMatch(need -> need.done() && need.isAskedIn(call));
+      if (beaten && !call.equals(winner)) {
+        withdraw(call, now);
+        lookNanos = now;
+      }
+    }
   }
 
   private List<NeededRange> stillOpen(List<Integer> rangeIds) {
@@ -239,7 +304,8 @@ final class Scatter implements AutoCloseable {
 
   private void ended(Call call, @Nullable SeqshardException error) {
     calls.remove(call);
-    if (error != null && !WORTH_ANOTHER_TRY.contains(error.code())) {
+    // A delegate's trouble may be its own. If it is the query's, the replicas will say so too.
+    if (error != null && !call.delegated() && !WORTH_ANOTHER_TRY.contains(error.code())) {
       throw error;
     }
     long now = clock.nanos();
@@ -275,33 +341,53 @@ final class Scatter implements AutoCloseable {
           call.node().peer().pingIfQuietFor(Math.min(age / 2, Timing.LONGEST_QUIET), now);
         }
         boolean gone = call.node().suspect(now) && left <= 0;
-        if (!call.overdue() && (gone || worthHedging(call, age))) {
+        if (!call.overdue() && (gone || worthHedging(call, now))) {
           call.markOverdue();
         }
         amiss |= left <= 0;
         wait = left > 0 ? Math.min(wait, left) : wait;
       }
     }
-    boolean lost = false;
     for (NeededRange need : open.values()) {
-      lost |= need.lost(now);
-      amiss |= need.wantsCall();
+      if (need.wantsCall()) {
+        need.renewRoute(context.shared.renew());
+        amiss = true;
+      }
     }
-    if (lost) {
-      throw givenUp();
-    }
+    requireReachable(now);
     launch(false, now);
     return Math.max(
         SHORTEST_WAIT_NANOS, amiss ? Math.min(wait, (now - startNanos) / LOOKS_PER_AGE) : wait);
   }
 
-  private boolean worthHedging(Call call, long age) {
-    return !errand.streams() && age >= stragglers.hedgeNanos(call) && hedges.spend();
+  private boolean worthHedging(Call call, long now) {
+    boolean stands = call.quietNanos(now) > Timing.LOST_IF_SILENT;
+    if (errand.streams()) {
+      return stands && hedges.spend();
+    }
+    // Leaving a node that crawls gives the others no more work than its death would.
+    return stragglers.crawls(call, now)
+        || ((stands || now - call.startNanos() >= stragglers.hedgeNanos(call)) && hedges.spend());
+  }
+
+  /** Once a range is lost, those in doubt get their time too, or busy ones would be named. */
+  private void requireReachable(long now) {
+    boolean lost = false;
+    boolean inDoubt = false;
+    for (NeededRange need : open.values()) {
+      lost |= need.lost(now);
+      inDoubt |= need.stuck() && !need.longStuck();
+    }
+    lostSinceNanos = someLost ? lostSinceNanos : now;
+    someLost = lost;
+    if (lost && (!inDoubt || now - lostSinceNanos > Timing.LOST_IF_SILENT)) {
+      throw givenUp(NeededRange::longStuck);
+    }
   }
 
   /** Ranges that nobody answers for are named, whatever other ranges' replicas have said. */
-  private SeqshardException givenUp() {
-    List<NeededRange> stuck = errand.needs().stream().filter(NeededRange::stuck).toList();
+  private SeqshardException givenUp(Predicate<NeededRange> isLost) {
+    List<NeededRange> stuck = errand.needs().stream().filter(isLost).toList();
     List<Route> missing =
         stuck.stream().filter(need -> need.refusal().isEmpty()).map(NeededRange::route).toList();
     return missing.isEmpty()
@@ -325,8 +411,11 @@ final class Scatter implements AutoCloseable {
       }
       return;
     }
+    if (window == 0 && !byNode.isEmpty()) {
+      window = Math.clamp(MAX_STREAMS / byNode.size(), 1, MAX_BATCHES_A_STREAM);
+    }
     for (var node : byNode) {
-      if (errand.streams() && calls.stream().filter(c -> !c.overdue()).count() >= MAX_STREAMS) {
+      if (errand.streams() && calls.stream().filter(c -> !c.overdue()).count() >= mostStreams) {
         return;
       }
       start(new Call(node.getKey(), node.getValue(), false, events, now));
@@ -337,7 +426,7 @@ final class Scatter implements AutoCloseable {
     hedges.earn();
     callsMade++;
     calls.add(call);
-    call.start(errand);
+    call.start(errand, context.account.user(), window);
   }
 
   @Override
@@ -345,5 +434,8 @@ final class Scatter implements AutoCloseable {
     long now = clock.nanos();
     calls.forEach(call -> call.cancel(now));
     calls.clear();
+    stopResting.run();
+    events.clear();
+    memory.close();
   }
 }

@@ -1,10 +1,13 @@
 package org.seqshard.query.gateway;
 
+import static org.seqshard.query.shard.CandidateCodec.MAX_CANDIDATES;
+
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.index.dna.Pattern;
@@ -51,9 +54,6 @@ final class SearchPlan {
   /** The calls of a seek, which a scan does without; a scan makes about as many of its own. */
   private static final double CALLS_NANOS = 1e6;
 
-  /** Bounds a query's candidates to 16 MB. */
-  private static final int MAX_CANDIDATES = 2_000_000;
-
   /** Where local suffixes can take over, a gateway passes on some 100 kB of a repeat's at most. */
   private static final int MAX_REPEAT_CANDIDATES = 1 << 15;
 
@@ -76,6 +76,7 @@ final class SearchPlan {
   private final Scope scope;
   private final Search search;
   private final List<Pattern> patterns;
+  private final Runnable beforePattern;
 
   /** For each pattern in turn, a plan for each part of the scope. */
   private final List<SeedPlan> seeds = new ArrayList<>();
@@ -85,8 +86,12 @@ final class SearchPlan {
   private final int maxCandidates;
   private double seekNanos;
   private double chanceCandidates;
+  private double localReadsNanos = Double.NaN;
 
-  SearchPlan(Scan scan, Dataset dataset, SuffixSections sections, Search search) {
+  /** The action is run before each pattern is planned, and may wait or throw. */
+  SearchPlan(
+      Scan scan, Dataset dataset, SuffixSections sections, Search search, Runnable beforePattern) {
+    this.beforePattern = beforePattern;
     List<String> tracks = MarksUse.requiredTracks(scan);
     this.source = scan.getLeft().getMatches();
     this.sections = sections;
@@ -109,6 +114,7 @@ final class SearchPlan {
     List<SeekTarget> targets = new ArrayList<>(2);
     scope.parts().forEach(part -> targets.add(part.target(hasFewMotifs())));
     for (Pattern pattern : patterns) {
+      beforePattern.run();
       double nanos = 0;
       for (SeekTarget target : targets) {
         Optional<SeedPlan> plan = SeedPlanner.plan(pattern.probe(), target);
@@ -171,6 +177,13 @@ final class SearchPlan {
 
   /** Each run is sought on its own. Infinite if there are none, or no seeds for them. */
   private double localReadsNanos() {
+    if (Double.isNaN(localReadsNanos)) {
+      localReadsNanos = planLocalReads();
+    }
+    return localReadsNanos;
+  }
+
+  private double planLocalReads() {
     List<Part> parts = sections.whole().parts();
     double runs = (double) sections.localRuns() / Math.max(1, parts.size());
     double nanos = runs == 0 ? Double.POSITIVE_INFINITY : 0;
@@ -178,6 +191,7 @@ final class SearchPlan {
       var target =
           new SeekTarget(part.stride(), part.slack(), (long) (part.entries() / runs), false);
       for (Pattern pattern : patterns) {
+        beforePattern.run();
         Optional<SeedPlan> plan = SeedPlanner.plan(pattern.probe(), target);
         nanos += runs * plan.map(SeedPlan::costNanos).orElse(Double.POSITIVE_INFINITY);
       }
@@ -232,8 +246,11 @@ final class SearchPlan {
     return (int) most;
   }
 
-  /** The look-ups, each sent to the suffix ranges that its keys meet. */
-  RangeWork seek() {
+  /**
+   * The look-ups, each sent to the suffix ranges that its keys meet. The consumer pays for their
+   * heap.
+   */
+  RangeWork seek(LongConsumer take) {
     List<NeededRange> needs = new ArrayList<>();
     int parts = scope.parts().size();
     for (int part = 0; part < parts; part++) {
@@ -242,7 +259,7 @@ final class SearchPlan {
       for (int i = 0; i < patterns.size(); i++) {
         seeds
             .get(i * parts + part)
-            .lookups(patterns.get(i).probe(), i, lookup -> route(lookup, index, lookups));
+            .lookups(patterns.get(i).probe(), i, lookup -> route(lookup, index, lookups, take));
       }
       for (int range = 0; range < lookups.length; range++) {
         if (lookups[range] != null) {
@@ -257,11 +274,16 @@ final class SearchPlan {
     return RangeWork.of(ShardRequest.newBuilder().setSeek(work), needs, seekNanos);
   }
 
-  private static void route(long lookup, Layout.Index index, LongArrayList[] lookups) {
+  private static void route(
+      long lookup, Layout.Index index, LongArrayList[] lookups, LongConsumer take) {
     int range = index.lastWith(Lookup.lastKey(lookup));
     for (; range >= 0 && index.reaches(range, Lookup.firstKey(lookup)); range--) {
       if (lookups[range] == null) {
         lookups[range] = new LongArrayList();
+      }
+      if (lookups[range].size() == lookups[range].buffer.length) {
+        // The list grows by a half, and so does its packed copy.
+        take.accept((long) Long.BYTES * lookups[range].size());
       }
       lookups[range].add(lookup);
     }

@@ -16,6 +16,9 @@ final class Stragglers {
   /** Only many nodes failing at once keep a wide scatter from learning its pace. */
   private static final int WIDE_FACTOR = 4;
 
+  /** A node crawls if another replica is so many times as fast. */
+  private static final double CRAWLING_FACTOR = 2.5;
+
   private final UsualDelay usual;
   private final int calls;
   private int ended;
@@ -54,6 +57,19 @@ final class Stragglers {
       return Math.max(usual.patienceNanos(), paceNanos * 3 / 2) + ownShare;
     }
     return isWide() || call.isLong() || call.delegated() ? Long.MAX_VALUE : expectedNanos(call);
+  }
+
+  /** Whether a long call is on a node that is far slower than other replicas of its ranges. */
+  boolean crawls(Call call, long now) {
+    if (!call.isLong() || !call.overNanos(Math.max(Timing.SECOND, expectedNanos(call)), now)) {
+      return false;
+    }
+    double sound = call.node().slowness(now) / CRAWLING_FACTOR;
+    return call.needs().stream()
+        .allMatch(
+            need ->
+                need.route().replicas().stream()
+                    .anyMatch(other -> other.slowness(now) < sound && !other.suspect(now)));
   }
 
   /** The age at which it is worth asking whether the call's node is alive. */

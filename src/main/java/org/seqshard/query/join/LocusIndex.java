@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.filter.FitWindow;
 import org.seqshard.index.filter.Row;
@@ -36,6 +37,11 @@ final class LocusIndex implements AutoCloseable {
   private static final int CELLS = 4;
   private static final long NONE = -1;
 
+  /** What a {@link RecordSorter} holds at most, and for each record beside its bytes. */
+  private static final int SORTER_BYTES = 16 << 20;
+
+  private static final int RECORD_BYTES = 24;
+
   /** Each contig's hash and first entry. */
   private final Spill contigFile;
 
@@ -64,15 +70,23 @@ final class LocusIndex implements AutoCloseable {
   /** Fetches all of the side's rows, and shows each to the observer. */
   static LocusIndex load(Side side, JoinWorkspace workspace, Consumer<Row> observer) {
     var index = new LocusIndex(side, workspace);
-    try (var sorter = new RecordSorter(workspace.scratch());
+    try (var memory = MemoryBudget.OF_HEAP.new Lease("A join");
+        var sorter = new RecordSorter(workspace.scratch());
         var row = new FetchedRows(side, workspace)) {
       var bytes = new ByteWriter();
+      long paidBytes = 0;
       for (long count = 0; row.next(); count++) {
         if (count == workspace.maxRows()) {
           throw tooManyRows(count);
         }
         observer.accept(row);
-        sorter.add(contigHash(row), row.start, index.found.encode(row, bytes.clear()).segment());
+        MemorySegment record = index.found.encode(row, bytes.clear()).segment();
+        if (paidBytes < SORTER_BYTES) {
+          long more = 2 * (RECORD_BYTES + record.byteSize());
+          memory.take(more);
+          paidBytes += more;
+        }
+        sorter.add(contigHash(row), row.start, record);
       }
       index.write(sorter.sorted(), workspace);
       return index;

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.WorkMemory;
@@ -22,6 +22,9 @@ import org.seqshard.wire.ScanWork;
 final class BinScanner {
   /** Ranges share a pass over their local candidates until they have so many. */
   private static final int PASS_CANDIDATES = 1 << 16;
+
+  /** In a growing list, and in its sorted copy. */
+  private static final int CANDIDATE_BYTES = 3 * Long.BYTES;
 
   private final Scan scan;
   private final ScanWork.Candidates source;
@@ -51,31 +54,44 @@ final class BinScanner {
   }
 
   private void seekLocally(List<Target> targets, Consumer<RowBatch> sink) {
-    List<Target> waiting = new ArrayList<>();
-    var candidates = new LongArrayList();
     for (Iterator<Target> rest = targets.iterator(); rest.hasNext(); ) {
+      WorkMemory.passing(() -> seekOnePass(rest, sink));
+    }
+  }
+
+  /** Takes ranges until they have candidates enough, or one must be scanned. */
+  private void seekOnePass(Iterator<Target> rest, Consumer<RowBatch> sink) {
+    List<Target> sought = new ArrayList<>();
+    List<Target> scanned = new ArrayList<>(1);
+    var candidates = new LongArrayList();
+    LongConsumer keep = WorkMemory.taker();
+    while (rest.hasNext() && candidates.size() < PASS_CANDIDATES && scanned.isEmpty()) {
       Target target = rest.next();
-      Optional<long[]> found = target.range().localSuffixes().seek(patterns, lists, cancellation);
-      if (found.isEmpty()) {
-        match(List.of(target), null, sink);
-      } else if (found.get().length > 0) {
-        WorkMemory.take(3L * found.get().length * Long.BYTES);
-        candidates.add(found.get());
-        target.range().noteCandidates(found.get().length);
-        waiting.add(target);
-      }
-      if (!waiting.isEmpty() && (candidates.size() >= PASS_CANDIDATES || !rest.hasNext())) {
-        match(waiting, merged(candidates), sink);
-        waiting.clear();
-        candidates.clear();
-      }
+      WorkMemory.passing(
+          () -> {
+            var found = target.range().localSuffixes().seek(patterns, lists, cancellation);
+            if (found.isEmpty()) {
+              scanned.add(target);
+            } else if (found.get().length > 0) {
+              keep.accept((long) CANDIDATE_BYTES * found.get().length);
+              candidates.add(found.get());
+              target.range().noteCandidates(found.get().length);
+              sought.add(target);
+            }
+          });
+    }
+    if (!sought.isEmpty()) {
+      match(sought, merged(candidates), sink);
+    }
+    if (!scanned.isEmpty()) {
+      match(scanned, null, sink);
     }
   }
 
   /** With no candidates, it reads the dictionaries. */
   private void match(List<Target> targets, long @Nullable [] candidates, Consumer<RowBatch> sink) {
     List<BinRange> ranges = bins(targets, candidates == null && !scan.hasFamilies());
-    MatchScan.run(ranges, scan, patterns, candidates, cancellation, sink);
+    WorkMemory.passing(() -> MatchScan.run(ranges, scan, patterns, candidates, cancellation, sink));
   }
 
   private static List<BinRange> bins(List<Target> targets, boolean sweep) {
@@ -85,10 +101,10 @@ final class BinScanner {
   private static long[] candidates(List<Target> targets) {
     var candidates = new LongArrayList();
     for (Target target : targets) {
-      int before = candidates.size();
+      int count = CandidateCodec.count(target.read().getItems());
+      WorkMemory.take((long) CANDIDATE_BYTES * count);
       CandidateCodec.unpack(target.read().getItems(), candidates);
-      WorkMemory.take(3L * (candidates.size() - before) * Long.BYTES);
-      target.range().noteCandidates(candidates.size() - before);
+      target.range().noteCandidates(count);
     }
     return merged(candidates);
   }

@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.seqshard.index.dna.Candidate;
@@ -15,6 +14,7 @@ import org.seqshard.index.store.BitPacking;
  * takes about three bytes instead of eight. The numbers are varints.
  *
  * <pre>
+ * how many there are
  * the bits that the patterns need
  * for each candidate:
  *   its offset less the one before in its family, its pattern, and a bit if it starts a family
@@ -22,6 +22,9 @@ import org.seqshard.index.store.BitPacking;
  * </pre>
  */
 public final class CandidateCodec {
+  /** The most that one seek may find, which bounds them to 16 MB. */
+  public static final int MAX_CANDIDATES = 2_000_000;
+
   private static final int MOST_BYTES = 10;
 
   private CandidateCodec() {}
@@ -32,9 +35,10 @@ public final class CandidateCodec {
       patterns |= Candidate.pattern(candidates[i]);
     }
     int patternBits = BitPacking.bitsFor(patterns);
-    byte[] bytes = new byte[1 + MOST_BYTES * (to - from)];
+    byte[] bytes = new byte[MOST_BYTES * (1 + to - from)];
     var out = CodedOutputStream.newInstance(bytes);
     try {
+      out.writeUInt32NoTag(to - from);
       out.writeUInt32NoTag(patternBits);
       for (int i = from, key = 0, offset = 0; i < to; i++) {
         int keyStep = Candidate.key(candidates[i]) - key;
@@ -50,7 +54,16 @@ public final class CandidateCodec {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, out.getTotalBytesWritten());
+    return ByteString.copyFrom(bytes, 0, out.getTotalBytesWritten());
+  }
+
+  /** How many {@link #unpack} would add. */
+  public static int count(ByteString bytes) {
+    try {
+      return bytes.isEmpty() ? 0 : bytes.newCodedInput().readUInt32();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Adds the candidates to the list. */
@@ -60,6 +73,7 @@ public final class CandidateCodec {
     }
     CodedInputStream in = bytes.newCodedInput();
     try {
+      candidates.ensureCapacity(candidates.size() + in.readUInt32());
       int patternBits = in.readUInt32();
       for (int key = 0, offset = 0; !in.isAtEnd(); ) {
         long place = in.readUInt64();

@@ -34,7 +34,8 @@ public final class Conversation implements StreamObserver<ShardAsk> {
     if (ask.hasRequest()) {
       rumours.hear(ask.getRumoursList());
       rumours.crowding().hear(ask.getCrowding());
-      var replies = new Replies(ask.getCall(), this::sendWithNews, false);
+      var replies =
+          new Replies(ask.getCall(), ask.getRequest().getWindow(), this::sendWithNews, false);
       open.put(ask.getCall(), replies);
       handler.accept(ask.getRequest(), replies);
       return;

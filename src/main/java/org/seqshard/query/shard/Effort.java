@@ -10,6 +10,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.query.shard.HeavyLane.Rank;
+import org.seqshard.query.shard.HeavyLane.Turn;
 
 /**
  * The CPU time that one call has taken, measured at its checks for cancellation. Past {@link
@@ -27,10 +29,9 @@ final class Effort {
   private static final long LONG_TURN_NANOS = SECONDS.toNanos(2);
 
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(1);
-  private static final int ARRIVAL_BITS = 56;
 
-  /** The ranks below this are of wide steps' calls that have yet to prove heavy. */
-  static final long HEAVY_RANK = 1L << ARRIVAL_BITS;
+  /** The level of wide steps' calls that have yet to prove heavy. */
+  static final long WIDE_LEVEL = 0;
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final AtomicLong ARRIVALS = new AtomicLong();
@@ -88,8 +89,8 @@ final class Effort {
     }
   }
 
-  /** Adds to the time, and returns the call's rank in the lane, or 0 while it is light. */
-  private synchronized long spend(long nanos) {
+  /** Adds to the time, and returns the call's rank in the lane, or null while it is light. */
+  private synchronized @Nullable Rank spend(long nanos) {
     if (arrival == 0 || (spentNanos + nanos) / LONG_TURN_NANOS > spentNanos / LONG_TURN_NANOS) {
       arrival = ARRIVALS.incrementAndGet();
     }
@@ -99,7 +100,7 @@ final class Effort {
       reportedNanos = spentNanos;
     }
     long level = Long.highestOneBit(Math.min(spentNanos, LONG_NANOS) / ShardService.HEAVY_NANOS);
-    return level == 0 && !wide ? 0 : level << ARRIVAL_BITS | arrival;
+    return level == WIDE_LEVEL && !wide ? null : new Rank(level, arrival);
   }
 
   /**
@@ -109,31 +110,35 @@ final class Effort {
   private final class Stint {
     private long nextLookNanos = System.nanoTime() + LOOK_NANOS;
     private long cpuNanos = -1;
-    private boolean hasTurn;
+    private @Nullable Turn turn;
 
     void look() {
-      if (System.nanoTime() - nextLookNanos < 0) {
+      long lateNanos = System.nanoTime() - nextLookNanos;
+      if (lateNanos < 0) {
         return;
       }
       long cpu = THREADS.getCurrentThreadCpuTime();
+      if (lane != null && turn != null && cpuNanos >= 0) {
+        lane.ran(LOOK_NANOS + lateNanos, cpu - cpuNanos);
+      }
       takeTurn(spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos));
       cpuNanos = cpu;
     }
 
-    void takeTurn(long rank) {
-      if (rank > 0 && lane == null) {
+    void takeTurn(@Nullable Rank rank) {
+      if (rank != null && lane == null) {
         cancellation.cancel(ErrorCode.CANCELLED, "The call is too heavy for this thread.");
-      } else if (rank > 0 && lane != null && (!hasTurn || lane.hasWaiterBefore(rank))) {
+      } else if (rank != null && lane != null && (turn == null || turn.isOver(rank))) {
         leave();
-        hasTurn = lane.enter(rank, cancellation);
+        turn = lane.enter(rank, cancellation);
       }
       nextLookNanos = System.nanoTime() + LOOK_NANOS;
     }
 
     void leave() {
-      if (hasTurn && lane != null) {
-        hasTurn = false;
-        lane.leave();
+      if (turn != null) {
+        turn.leave();
+        turn = null;
       }
     }
   }

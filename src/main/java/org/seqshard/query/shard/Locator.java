@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.seqshard.common.Cancellation;
 import org.seqshard.common.Suggestion;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
@@ -24,38 +25,58 @@ import org.seqshard.wire.LocateWork;
 final class Locator {
   private static final int BYTES_A_PLACE = 160;
 
-  private Locator() {}
+  private final LocateWork work;
+  private final List<Target> targets;
+  private final Cancellation cancellation;
 
-  static RowBatch locate(LocateWork work, List<Target> targets) {
+  private Locator(LocateWork work, List<Target> targets, Cancellation cancellation) {
+    this.work = work;
+    this.targets = targets;
+    this.cancellation = cancellation;
+  }
+
+  static RowBatch locate(LocateWork work, List<Target> targets, Cancellation cancellation) {
+    return new Locator(work, targets, cancellation).answer();
+  }
+
+  private RowBatch answer() {
     return switch (work.getReport()) {
-      case KEYS, UNRECOGNIZED -> keys(work, targets);
-      case PLACES -> places(work, targets);
-      case CHROMS -> chroms(work, targets);
-      case NEAREST_CHROM -> nearestChrom(work, targets);
+      case KEYS, UNRECOGNIZED -> keys();
+      case PLACES -> places();
+      case CHROMS -> chroms();
+      case NEAREST_CHROM -> nearestChrom();
     };
   }
 
-  private static RowBatch chroms(LocateWork work, List<Target> targets) {
+  private RowBatch chroms() {
     Set<String> asked = Set.copyOf(work.getChromsList());
     Map<String, Integer> holders = new HashMap<>();
-    for (var stored : directories(work, targets)) {
+    for (var stored : directories()) {
       names(stored).filter(asked::contains).forEach(chrom -> holders.put(chrom, stored.sample()));
     }
     return holderRows(holders);
   }
 
-  private static RowBatch nearestChrom(LocateWork work, List<Target> targets) {
+  private RowBatch nearestChrom() {
     Map<String, Integer> holders = new HashMap<>();
-    for (var stored : directories(work, targets)) {
+    for (var stored : directories()) {
       Suggestion.nearest(work.getChroms(0), names(stored))
           .ifPresent(chrom -> holders.put(chrom, stored.sample()));
     }
     return holderRows(holders);
   }
 
-  private static Stream<String> names(DirectoryFiles.Stored stored) {
+  private Stream<String> names(DirectoryFiles.Stored stored) {
+    return contigs(stored).map(Directory.Contig::name);
+  }
+
+  private Stream<Directory.Contig> contigs(DirectoryFiles.Stored stored) {
     return Stream.iterate(stored.contigs(), ContigReader::hasNext, contigs -> contigs)
-        .map(contigs -> contigs.next().name());
+        .map(
+            contigs -> {
+              cancellation.check();
+              return contigs.next();
+            });
   }
 
   private static RowBatch holderRows(Map<String, Integer> holders) {
@@ -71,19 +92,17 @@ final class Locator {
   }
 
   /** A row for each key, however many samples have a bin of it. */
-  private static RowBatch keys(LocateWork work, List<Target> targets) {
+  private RowBatch keys() {
     var keys = new BitSet();
-    find(work, targets, bin -> keys.set(bin.key()));
+    find(bin -> keys.set(bin.key()));
     long[] column = keys.stream().asLongStream().toArray();
     return new RowBatch(column.length, List.of(new Column.Longs(column)));
   }
 
   /** Rows of key, chrom, start and end. */
-  private static RowBatch places(LocateWork work, List<Target> targets) {
+  private RowBatch places() {
     List<Bin> bins = new ArrayList<>();
     find(
-        work,
-        targets,
         bin -> {
           WorkMemory.take(BYTES_A_PLACE + 2L * bin.chrom().length());
           bins.add(bin);
@@ -97,29 +116,22 @@ final class Locator {
             new Column.Longs(bins.stream().mapToLong(Bin::end).toArray())));
   }
 
-  private static void find(LocateWork work, List<Target> targets, Consumer<Bin> found) {
+  private void find(Consumer<Bin> found) {
     Set<String> chroms = Set.copyOf(work.getChromsList());
-    directories(work, targets).forEach(stored -> find(work, chroms, stored.contigs(), found));
+    directories().stream()
+        .flatMap(this::contigs)
+        .filter(contig -> chroms.isEmpty() || chroms.contains(contig.name()))
+        .flatMap(contig -> contig.bins().stream())
+        .filter(bin -> bin.start() <= work.getLast())
+        .filter(bin -> work.getFirst() < bin.end() || bin.end() == bin.chromLength())
+        .forEach(found);
   }
 
-  private static List<DirectoryFiles.Stored> directories(LocateWork work, List<Target> targets) {
+  private List<DirectoryFiles.Stored> directories() {
     Set<Integer> samples = Set.copyOf(work.getSamplesList());
     return targets.stream()
         .flatMap(target -> DirectoryFiles.list(target.range().files()).values().stream())
         .filter(stored -> samples.contains(stored.sample()))
         .toList();
-  }
-
-  private static void find(
-      LocateWork work, Set<String> chroms, ContigReader contigs, Consumer<Bin> found) {
-    while (contigs.hasNext()) {
-      Directory.Contig contig = contigs.next();
-      if (chroms.isEmpty() || chroms.contains(contig.name())) {
-        contig.bins().stream()
-            .filter(bin -> bin.start() <= work.getLast())
-            .filter(bin -> work.getFirst() < bin.end() || bin.end() == bin.chromLength())
-            .forEach(found);
-      }
-    }
   }
 }

@@ -19,20 +19,18 @@ import org.slf4j.LoggerFactory;
 public final class Replies {
   private static final Logger LOG = LoggerFactory.getLogger(Replies.class);
 
-  /** The batches of rows that may be on their way, or unread at the gateway. */
-  private static final int WINDOW = 4;
-
   private final long call;
   private final Consumer<ShardAnswer.Builder> out;
   private final Cancellation cancellation = new Cancellation();
-  private final Semaphore room = new Semaphore(WINDOW);
+  private final Semaphore room;
   private final boolean onBorrowedThread;
   private final long beganNanos = System.nanoTime();
   private long busyNanos;
 
-  Replies(long call, Consumer<ShardAnswer.Builder> out, boolean onBorrowedThread) {
+  Replies(long call, int window, Consumer<ShardAnswer.Builder> out, boolean onBorrowedThread) {
     this.onBorrowedThread = onBorrowedThread;
     this.call = call;
+    this.room = new Semaphore(Math.max(1, window));
     this.out = out;
   }
 
@@ -90,7 +88,12 @@ public final class Replies {
 
   /** Tells the gateway that the call has taken this much more CPU time. */
   public void spent(long nanos) {
-    send(ShardReply.newBuilder().setSpentNanos(nanos).build());
+    spent(nanos, 0);
+  }
+
+  /** The same for its own work, with {@link HeavyLane#slowness}. */
+  void spent(long nanos, double slowness) {
+    send(ShardReply.newBuilder().setSpentNanos(nanos).setSlowness((float) slowness).build());
   }
 
   /** Notes, for the last answer, how long the work would have taken with no waits. */

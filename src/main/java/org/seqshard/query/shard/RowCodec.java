@@ -16,7 +16,35 @@ import org.seqshard.wire.PackedValue;
 
 /** Row batches as they travel between nodes. */
 public final class RowCodec {
+  private static final int OBJECT_BYTES = 56;
+
   private RowCodec() {}
+
+  /** About the heap that the rows take as they are. */
+  public static long heapBytes(PackedRows packed) {
+    long bytes = 0;
+    for (PackedColumn column : packed.getColumnsList()) {
+      bytes += column.getNumbers().getOffsets().size() + column.getCodes().getOffsets().size();
+      bytes += heapBytes(column.getTextsList());
+      for (PackedValue value : column.getValuesList()) {
+        bytes += OBJECT_BYTES;
+        if (value.hasPairs()) {
+          bytes +=
+              heapBytes(value.getPairs().getKeysList())
+                  + heapBytes(value.getPairs().getTextsList());
+        }
+      }
+    }
+    return bytes;
+  }
+
+  private static long heapBytes(List<String> texts) {
+    long bytes = OBJECT_BYTES;
+    for (String text : texts) {
+      bytes += OBJECT_BYTES + text.length();
+    }
+    return bytes;
+  }
 
   public static PackedRows pack(RowBatch batch) {
     var packed = PackedRows.newBuilder().setRows(batch.rows());

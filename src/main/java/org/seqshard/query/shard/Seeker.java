@@ -6,14 +6,14 @@ import java.util.function.LongConsumer;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Pattern;
-import org.seqshard.index.dna.Probe;
 import org.seqshard.index.suffix.Found;
+import org.seqshard.index.suffix.SuffixRange;
 import org.seqshard.wire.SeekWork;
 import org.seqshard.wire.ShardReply;
 
 /** Runs one request's look-ups in suffix ranges. Thread-safe. */
 final class Seeker {
-  private final Probe[] probes;
+  private final List<Pattern> patterns;
   private final long maxCandidates;
   private final Cancellation cancellation;
   private final LongArrayList found = new LongArrayList();
@@ -21,8 +21,9 @@ final class Seeker {
   private volatile boolean overflow;
 
   Seeker(SeekWork work, int ranges, Cancellation cancellation) {
-    this.probes = Pattern.of(work.getSource()).stream().map(Pattern::probe).toArray(Probe[]::new);
-    this.maxCandidates = (long) work.getMaxRangeCandidates() * ranges;
+    this.patterns = Pattern.of(work.getSource());
+    this.maxCandidates =
+        Math.min((long) work.getMaxRangeCandidates() * ranges, CandidateCodec.MAX_CANDIDATES);
     this.cancellation = cancellation;
   }
 
@@ -32,10 +33,11 @@ final class Seeker {
       for (int i = 0; i < targets.size() && !overflow; i++) {
         Target target = targets.get(i);
         long[] lookups = LongBytes.unpack(target.read().getItems());
-        target
-            .range()
-            .suffixes(lookups.length)
-            .seek(lookups, pattern -> probes[pattern], cancellation, candidates);
+        SuffixRange suffixes = target.range().suffixes(lookups.length);
+        WorkMemory.passing(
+            () ->
+                suffixes.seek(
+                    lookups, pattern -> patterns.get(pattern).probe(), cancellation, candidates));
       }
       keep(candidates.distinct());
     } catch (Found.Overflow tooMany) {

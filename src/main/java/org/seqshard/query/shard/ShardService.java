@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,12 +24,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.WorkMemory;
+import org.seqshard.common.columns.RowBatch;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardAsk;
@@ -38,17 +41,20 @@ import org.seqshard.wire.ShardRequest;
 
 /** Answers gateways from this node's files. */
 public final class ShardService extends ShardGrpc.ShardImplBase implements AutoCloseable {
-  /** Requests past this are refused, and their gateways try another replica. */
-  private static final int MAX_REQUESTS = 384;
+  /** Its bytes, and the objects that are parsed from them. */
+  private static final int HEAP_A_REQUEST_BYTE = 3;
 
   /** A request that has taken longer than this takes turns with others like it. */
   public static final long HEAVY_NANOS = 4_000_000;
 
+  /** Requests past these are refused, and their gateways try another replica. */
+  private final Places requests = new Places(384, 128);
+
   /** A listing keeps its thread while its client stalls, so listings may take only a third. */
-  private final Semaphore streams = new Semaphore(MAX_REQUESTS / 3);
+  private final Places streams = new Places(128, 64);
 
   /** Other long calls keep theirs while they wait for a turn, and may take another third. */
-  private final Semaphore longCalls = new Semaphore(MAX_REQUESTS / 3);
+  private final Places longCalls = new Places(128, 64);
 
   /** A query whose own thread waits for a hung disk cannot ask another replica. So few may. */
   private final Semaphore borrowedThreads =
@@ -57,7 +63,8 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   private final OpenRanges ranges;
   private final Rumours rumours;
   private final MemoryBudget memory;
-  private final HeavyLane heavyLane = new HeavyLane(Runtime.getRuntime().availableProcessors());
+  private final HeavyLane heavyLane =
+      new HeavyLane(Runtime.getRuntime().availableProcessors(), System::nanoTime);
   private final ExecutorService helpers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("heavy-", 0).factory());
   private final Map<Integer, LongAdder> busyNanos = new ConcurrentHashMap<>();
@@ -66,7 +73,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   private final ExecutorService threads =
       new ThreadPoolExecutor(
           0,
-          MAX_REQUESTS,
+          Integer.MAX_VALUE,
           30,
           SECONDS,
           new SynchronousQueue<>(),
@@ -105,7 +112,22 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     return new Conversation(
         answers,
         rumours,
-        (request, replies) -> replies.serve(threads, () -> read(request, replies)));
+        (request, replies) ->
+            replies.serve(work -> start(request.getUser(), work), () -> read(request, replies)));
+  }
+
+  private void start(String user, Runnable work) {
+    if (!requests.take(user)) {
+      throw new RejectedExecutionException();
+    }
+    threads.execute(
+        () -> {
+          try {
+            work.run();
+          } finally {
+            requests.leave(user);
+          }
+        });
   }
 
   /**
@@ -118,7 +140,7 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     }
     try {
       List<ShardAnswer> answers = new ArrayList<>(1);
-      var replies = new Replies(0, answer -> answers.add(answer.build()), true);
+      var replies = new Replies(0, 1, answer -> answers.add(answer.build()), true);
       replies.serve(Runnable::run, () -> read(request, replies));
       return replies.cancellation().isCancelled() ? List.of() : answers;
     } finally {
@@ -138,10 +160,10 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
     }
     try {
       if (request.hasScan() && !request.getScan().getCombine()) {
-        stream(request, targets, replies);
+        WorkMemory.run(memory, () -> stream(request, targets, replies));
         return ShardReply.getDefaultInstance();
       }
-      ShardReply.Builder reply = WorkMemory.call(memory, () -> answer(request, targets, replies));
+      ShardReply.Builder reply = answer(request, targets, replies);
       targets.forEach(target -> reply.addRanges(target.read().getRange()));
       return reply.build();
     } catch (RuntimeException | Error e) {
@@ -152,36 +174,45 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   }
 
   private void stream(ShardRequest request, List<Target> targets, Replies replies) {
+    hold(request);
     var scanner = new BinScanner(request.getScan(), replies.cancellation());
-    if (!streams.tryAcquire()) {
+    if (!streams.take(request.getUser())) {
       throw new SeqshardException(
           ErrorCode.OVERLOADED, "Too many listings are running. Try again soon.");
     }
     try {
-      new Effort(heavyLane, false, replies.cancellation(), replies::spent)
+      new Effort(
+              heavyLane,
+              false,
+              replies.cancellation(),
+              nanos -> replies.spent(nanos, heavyLane.slowness()))
           .run(
               () -> {
                 for (Target target : targets) {
                   var parts = new PartStream(target, ranges, replies);
-                  WorkMemory.run(memory, () -> scanner.scan(List.of(target), parts));
+                  WorkMemory.passing(() -> scanner.scan(List.of(target), parts));
                   parts.finish();
                 }
               });
     } finally {
-      streams.release();
+      streams.leave(request.getUser());
     }
+  }
+
+  private static void hold(ShardRequest request) {
+    WorkMemory.take((long) HEAP_A_REQUEST_BYTE * request.getSerializedSize());
   }
 
   private ShardReply.Builder answer(ShardRequest request, List<Target> targets, Replies replies) {
     var isLong = new AtomicBoolean();
     LongConsumer report =
         nanos -> {
-          if (!isLong.get() && !longCalls.tryAcquire()) {
+          if (!isLong.get() && !longCalls.take(request.getUser())) {
             throw new SeqshardException(
                 ErrorCode.OVERLOADED, "Too many long queries are running. Try again soon.");
           }
           isLong.set(true);
-          replies.spent(nanos);
+          replies.spent(nanos, heavyLane.slowness());
         };
     var effort =
         new Effort(
@@ -190,64 +221,78 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
             replies.cancellation(),
             report);
     int cores = Math.clamp(heavyLane.freeTurns(), 1, targets.size());
+    int sharers = request.getRangeNanos() * targets.size() <= HEAVY_NANOS ? 1 : cores;
     try {
-      return answer(request, targets, replies, effort);
+      try {
+        return WorkMemory.call(memory, () -> answer(request, targets, replies, effort, sharers));
+      } catch (SeqshardException e) {
+        if (e.code() != ErrorCode.OVERLOADED || sharers == 1) {
+          throw e;
+        }
+        // The memory may have gone to this call's own other threads.
+        return WorkMemory.call(memory, () -> answer(request, targets, replies, effort, 1));
+      }
     } finally {
       replies.worked(effort.spentNanos() / cores);
-      longCalls.release(isLong.get() ? 1 : 0);
+      if (isLong.get()) {
+        longCalls.leave(request.getUser());
+      }
       if (request.getWide()) {
         rumours.crowding().wideCallEnded();
       }
-      rumours.crowding().noteWaiting(heavyLane.waitersBefore(Effort.HEAVY_RANK));
+      rumours.crowding().noteWaiting(heavyLane.waiters(Effort.WIDE_LEVEL));
     }
   }
 
   private ShardReply.Builder answer(
-      ShardRequest request, List<Target> targets, Replies replies, Effort effort) {
+      ShardRequest request, List<Target> targets, Replies replies, Effort effort, int sharers) {
+    hold(request);
     return switch (request.getWorkCase()) {
       case SEEK -> {
         var seeker = new Seeker(request.getSeek(), targets.size(), replies.cancellation());
-        run(request, targets, effort, seeker::seek);
+        run(sharers, targets, effort, seeker::seek);
         yield seeker.answer();
       }
       case SCAN -> {
         var scanner = new BinScanner(request.getScan(), replies.cancellation());
         var totals = new Totals(request.getScan().getScan());
-        run(request, targets, effort, some -> scanner.scan(some, totals::add));
+        run(sharers, targets, effort, some -> scanner.scan(some, totals::add));
         yield totals.answer();
       }
       case LOCATE ->
-          ShardReply.newBuilder()
-              .setRows(RowCodec.pack(Locator.locate(request.getLocate(), targets)));
-      case STRETCHES -> {
-        var reply = ShardReply.newBuilder();
-        effort.run(
-            () ->
-                reply.setRows(
-                    RowCodec.pack(
-                        StretchReader.answer(
-                            request.getStretches(), targets, replies.cancellation()))));
-        yield reply;
-      }
+          rows(effort, () -> Locator.locate(request.getLocate(), targets, replies.cancellation()));
+      case STRETCHES ->
+          rows(
+              effort,
+              () -> StretchReader.answer(request.getStretches(), targets, replies.cancellation()));
       case WORK_NOT_SET -> ShardReply.newBuilder();
     };
+  }
+
+  private static ShardReply.Builder rows(Effort effort, Supplier<RowBatch> work) {
+    var reply = ShardReply.newBuilder();
+    effort.run(() -> reply.setRows(RowCodec.pack(work.get())));
+    return reply;
   }
 
   /**
    * Work that is expected to be heavy is shared, a range at a time, with the cores that are free.
    */
-  private void run(
-      ShardRequest request, List<Target> targets, Effort effort, Consumer<List<Target>> work) {
-    int sharers = Math.min(heavyLane.freeTurns(), targets.size());
-    if (request.getRangeNanos() * targets.size() <= HEAVY_NANOS || sharers <= 1) {
+  private void run(int sharers, List<Target> targets, Effort effort, Consumer<List<Target>> work) {
+    if (sharers == 1) {
       effort.run(() -> timed(targets, work));
       return;
     }
     Queue<Target> left = new ConcurrentLinkedQueue<>(targets);
     Runnable share =
         () -> {
-          for (Target next = left.poll(); next != null; next = left.poll()) {
-            timed(List.of(next), work);
+          try {
+            for (Target next = left.poll(); next != null; next = left.poll()) {
+              timed(List.of(next), work);
+            }
+          } finally {
+            // After a failure the others need not go on.
+            left.clear();
           }
         };
     var shares = new CompletableFuture<?>[sharers];

@@ -3,7 +3,9 @@ package org.seqshard.server.admission;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.locks.LockSupport;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
@@ -26,6 +28,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   private volatile Lane.Place place;
   private volatile String sql = "";
   private volatile Weight weight = Weight.LIGHT;
+  private final Set<Runnable> beforeWaits = new CopyOnWriteArraySet<>();
   private double chargedNanos;
   private long queuedNanos;
   private long restedNanos;
@@ -75,6 +78,17 @@ public final class LaneTicket implements Account, AutoCloseable {
     queuedNanos += nanos;
   }
 
+  @Override
+  public void slept(long nanos) {
+    restedNanos += nanos;
+  }
+
+  @Override
+  public Runnable beforeEachWait(Runnable action) {
+    beforeWaits.add(action);
+    return () -> beforeWaits.remove(action);
+  }
+
   /** Virtual threads are not preempted, so a query that loops on this node must give way. */
   @SuppressWarnings("ThreadPriorityCheck")
   private void takeTurns() {
@@ -93,6 +107,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   }
 
   /** Gives up its place and waits for a heavy one, unless the query has one. */
+  @Override
   public void becomeHeavy() {
     moveTo(Weight.HEAVY);
     await();
@@ -110,6 +125,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   void await() {
     CompletableFuture<Boolean> given = place.given;
     if (!given.isDone()) {
+      beforeWaits.forEach(Runnable::run);
       CompletableFuture<Boolean> wait = given.copy();
       cancellation.onCancel(() -> wait.complete(false));
       given = wait.completeOnTimeout(false, place.size().longestWait().toNanos(), NANOSECONDS);
@@ -135,6 +151,7 @@ public final class LaneTicket implements Account, AutoCloseable {
     return id;
   }
 
+  @Override
   public String user() {
     return user;
   }

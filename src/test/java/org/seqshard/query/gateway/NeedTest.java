@@ -64,8 +64,17 @@ class NeedTest {
     assertFalse(need.lost(now + SECONDS.toNanos(30)));
   }
 
+  @Test
+  void failureOfLongAgoDoesNotShortenTheWait() {
+    failCall();
+    now += SECONDS.toNanos(60);
+    replica.failed();
+    assertEquals(5, secondsUntilLost());
+  }
+
   private void failCall() {
-    var call = new Call(replica, List.of(need), false, new Inbox(), now);
+    var call =
+        new Call(replica, List.of(need), false, new Inbox(new NodeLink.Shared(peers).lease()), now);
     need.sentIn(call);
     need.ended(call, new SeqshardException(ErrorCode.UNAVAILABLE, "broken"), now);
   }

@@ -137,7 +137,7 @@ public final class SimulatedGateway {
         shared,
         maxFanOut,
         cancellation,
-        account::queued,
+        account,
         missing -> new SeqshardException(ErrorCode.RANGES_UNAVAILABLE, missing.size() + " ranges"));
   }
 

@@ -3,7 +3,6 @@ package org.seqshard.query.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,7 +17,7 @@ import org.seqshard.common.SeqshardException;
 
 @Timeout(60)
 class EffortTest {
-  private final HeavyLane lane = new HeavyLane(1);
+  private final HeavyLane lane = new HeavyLane(1, System::nanoTime);
 
   private final class Spinner {
     final Cancellation cancellation = new Cancellation();
@@ -53,10 +52,10 @@ class EffortTest {
 
   @Test
   void callThatTurnsOutHeavyWaitsForATurnUntilItIsCancelled() {
-    assertTrue(lane.enter(1, new Cancellation()));
+    var turn = lane.ask(new HeavyLane.Rank(0, 0));
     var heavy = new Spinner();
     var spinning = heavy.spinUntil(() -> false);
-    while (!lane.hasWaiterBefore(Long.MAX_VALUE)) {
+    while (lane.waiters(Long.MAX_VALUE) == 0) {
       Thread.onSpinWait();
     }
 
@@ -65,26 +64,26 @@ class EffortTest {
     heavy.cancel(spinning);
 
     assertEquals(0, heavy.reported.get());
-    lane.leave();
+    turn.leave();
     assertEquals(1, lane.freeTurns());
   }
 
   @Test
   void callOfAWideStepWaitsForItsTurnButGoesBeforeAHeavyOne() {
-    assertTrue(lane.enter(1, new Cancellation()));
+    var turn = lane.ask(new HeavyLane.Rank(0, 0));
     var heavy = new Spinner();
     var spinning = heavy.spinUntil(() -> false);
-    while (!lane.hasWaiterBefore(Long.MAX_VALUE)) {
+    while (lane.waiters(Long.MAX_VALUE) == 0) {
       Thread.onSpinWait();
     }
     var effort = new Effort(lane, true, new Cancellation(), _ -> {});
     var wide = CompletableFuture.runAsync(() -> effort.run(() -> {}));
-    while (lane.waitersBefore(Effort.HEAVY_RANK) == 0) {
+    while (lane.waiters(Effort.WIDE_LEVEL) == 0) {
       Thread.onSpinWait();
     }
     assertFalse(wide.isDone());
 
-    lane.leave();
+    turn.leave();
     wide.join();
     heavy.cancel(spinning);
     assertEquals(1, lane.freeTurns());

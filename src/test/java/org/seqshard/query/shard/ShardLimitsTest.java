@@ -1,37 +1,51 @@
 package org.seqshard.query.shard;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
+import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.net.Rumours;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.ingest.LoadCluster;
 import org.seqshard.query.gateway.Account;
+import org.seqshard.wire.LocateWork;
+import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.RangeRead;
+import org.seqshard.wire.ShardAnswer;
+import org.seqshard.wire.ShardAsk;
+import org.seqshard.wire.ShardReply;
 import org.seqshard.wire.ShardRequest;
 
 /** Work on a shard is refused, and the node lives, when others hold the heap. */
 class ShardLimitsTest {
   private static final long BUDGET_BYTES = 64 << 20;
 
-  @TempDir Path folder;
-  private LoadCluster cluster;
+  @TempDir static Path folder;
+  private static LoadCluster cluster;
 
-  @BeforeEach
-  void load() {
+  @BeforeAll
+  static void load() {
     cluster = new LoadCluster(folder, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build());
     String many =
         IntStream.range(0, 40_000)
@@ -46,8 +60,8 @@ class ShardLimitsTest {
     return new TrackInput(InputFile.ofText("t.bed", bed), RegionOptions.DEFAULT);
   }
 
-  @AfterEach
-  void close() {
+  @AfterAll
+  static void close() {
     cluster.close();
   }
 
@@ -83,6 +97,54 @@ class ShardLimitsTest {
     try (var _ = exhaust(budget)) {
       assertEquals(List.of(), errors(requests, budget));
     }
+  }
+
+  @Test
+  void oneUsersStalledListingsRefuseNobodyElse() throws InterruptedException {
+    String listing = "SELECT chrom_start FROM regions WHERE track = 'many'";
+    ShardRequest request =
+        ShardRequests.of(cluster, List.of(listing), folder.resolve("s")).stream()
+            .filter(ShardRequest::hasScan)
+            .findAny()
+            .orElseThrow();
+    var budget = new MemoryBudget(BUDGET_BYTES, Long.MAX_VALUE);
+    try (var shard = new ShardService(cluster.nodes.getFirst().store, Rumours.NONE, budget)) {
+      var firstAnswers = new LinkedBlockingQueue<ShardAnswer>();
+      StreamObserver<ShardAsk> asks = shard.read(ShardRequests.observer(firstAnswers::add));
+      var ofAda = ShardAsk.newBuilder().setRequest(request.toBuilder().setUser("ada").setWindow(1));
+      do {
+        asks.onNext(ofAda.setCall(ofAda.getCall() + 1).build());
+      } while (firstAnswers.take().getErrorCode().isEmpty());
+
+      assertEquals(
+          "",
+          ShardRequests.send(shard, request.toBuilder().setUser("bob").build())
+              .getLast()
+              .getErrorCode());
+      asks.onError(new IllegalStateException("the gateway has gone"));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EXCLUDE, names = "UNRECOGNIZED")
+  void lookInADirectoryStopsWhenItIsCancelled(LocateWork.Report report) {
+    int sample = cluster.catalog.state().dataset().sample("s").getId();
+    var work = LocateWork.newBuilder().setReport(report).addSamples(sample).addChroms("b").build();
+    List<RangeRead> reads =
+        cluster.catalog.state().ranges(RangeKind.BIN_RANGE).stream()
+            .map(
+                range ->
+                    RangeRead.newBuilder()
+                        .setFileSet(range.getId())
+                        .addAllFiles(range.getFilesList())
+                        .build())
+            .toList();
+    List<Target> targets =
+        new OpenRanges(cluster.nodes.getFirst().store).open(reads, ShardReply.newBuilder());
+    var cancellation = new Cancellation();
+    cancellation.cancel(ErrorCode.CANCELLED, "Enough.");
+
+    assertThrows(SeqshardException.class, () -> Locator.locate(work, targets, cancellation));
   }
 
   private static MemoryBudget.Account exhaust(MemoryBudget budget) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Consumer;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Security;
@@ -37,7 +38,9 @@ final class ShardRequests {
   static List<ShardRequest> of(LoadCluster cluster, List<String> queries, Path spill) {
     LoadCluster.Node node = cluster.nodes.getFirst();
     Set<ShardRequest> seen = new CopyOnWriteArraySet<>();
-    cluster.catalog.join("gateway");
+    if (!cluster.catalog.state().nodes().containsKey("gateway")) {
+      cluster.catalog.join("gateway");
+    }
     CatalogState state = cluster.catalog.state();
     try (Peers peers = overheard(node.peers, seen)) {
       var gateway = new Gateway(cluster.catalog.at("gateway"), peers, node.shard);
@@ -99,29 +102,34 @@ final class ShardRequests {
     var ended = new CompletableFuture<List<ShardAnswer>>();
     asks.complete(
         shard.read(
-            new StreamObserver<>() {
-              @Override
-              public void onNext(ShardAnswer answer) {
-                if (answer.getReply().getSpentNanos() > 0) {
-                  return;
-                }
-                answers.add(answer.toBuilder().clearBusyNanos().clearHeldNanos().build());
-                if (answer.getEnd()) {
-                  ended.complete(answers);
-                } else {
-                  asks.join().onNext(ShardAsk.newBuilder().setCall(1).build());
-                }
-              }
-
-              @Override
-              public void onError(Throwable error) {
-                ended.completeExceptionally(error);
-              }
-
-              @Override
-              public void onCompleted() {}
-            }));
+            observer(
+                answer -> {
+                  answers.add(answer.toBuilder().clearBusyNanos().clearHeldNanos().build());
+                  if (answer.getEnd()) {
+                    ended.complete(answers);
+                  } else {
+                    asks.join().onNext(ShardAsk.newBuilder().setCall(1).build());
+                  }
+                })));
     asks.join().onNext(ShardAsk.newBuilder().setCall(1).setRequest(request).build());
     return ended.join();
+  }
+
+  /** Leaves out the reports of progress. A shard never ends its stream. */
+  static StreamObserver<ShardAnswer> observer(Consumer<ShardAnswer> sink) {
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(ShardAnswer answer) {
+        if (answer.getReply().getSpentNanos() == 0) {
+          sink.accept(answer);
+        }
+      }
+
+      @Override
+      public void onError(Throwable error) {}
+
+      @Override
+      public void onCompleted() {}
+    };
   }
 }

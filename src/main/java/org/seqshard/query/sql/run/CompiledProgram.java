@@ -1,6 +1,7 @@
 package org.seqshard.query.sql.run;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.apache.calcite.linq4j.Enumerator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.runtime.Bindable;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.common.columns.RowBatch;
@@ -18,6 +20,12 @@ import org.seqshard.query.sql.scan.Types;
 
 /** Calcite's operators as a generated class, which takes and gives boxed rows. */
 final class CompiledProgram implements Program {
+  /** A batch ends once it has this much text, as a shard's does. */
+  private static final int BATCH_TEXT_BYTES = 1 << 20;
+
+  /** The batch's own, and a writer's. */
+  private static final int COPIES_OF_A_BATCH = 3;
+
   private final Map<String, Object> stashed = new HashMap<>();
   private final Bindable<?> code;
   private final List<ColumnType> types;
@@ -36,21 +44,46 @@ final class CompiledProgram implements Program {
   public RowSource open(Execution execution) {
     Enumerator<?> rows = code.bind(new Context(execution, stashed)).enumerator();
     return new RowSource() {
+
       private boolean ended;
 
       @Override
       public @Nullable RowBatch next() {
         List<@Nullable Object> taken = new ArrayList<>();
-        while (!ended && taken.size() < RowBatch.USUAL_ROWS) {
+        MemoryBudget.Holding holding = execution.memory().holdAfresh(CompiledProgram.this, "A row");
+        long bytes = 0;
+        while (!ended && taken.size() < RowBatch.USUAL_ROWS && bytes < BATCH_TEXT_BYTES) {
           ended = !rows.moveNext();
           if (ended) {
             rows.close();
           } else {
             taken.add(rows.current());
+            bytes += rowTextBytes(taken.getLast());
           }
+        }
+        if (bytes > 2 * BATCH_TEXT_BYTES) {
+          holding.add(COPIES_OF_A_BATCH * bytes);
         }
         return taken.isEmpty() ? null : batch(taken);
       }
+    };
+  }
+
+  /** A text that cells share counts for each, since it is written out for each. */
+  private long rowTextBytes(@Nullable Object row) {
+    long bytes = 0;
+    for (int column = 0; column < types.size(); column++) {
+      bytes += textBytes(Rows.cell(row, column, types.size()));
+    }
+    return bytes;
+  }
+
+  private static long textBytes(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Collection<?> values -> values.stream().mapToLong(CompiledProgram::textBytes).sum();
+      case Map<?, ?> map -> textBytes(map.keySet()) + textBytes(map.values());
+      case null, default -> 0;
     };
   }
 

@@ -1,0 +1,31 @@
+package org.seqshard.query.shard;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+
+/**
+ * So many calls of one kind may be under way. Some more places are kept for users who hold few, so
+ * that one user's flood refuses nobody else. Thread-safe.
+ */
+final class Places {
+  /** As many as a gateway always takes of one user's light queries. */
+  private static final int FEW = 16;
+
+  private final int common;
+  private final int kept;
+  private final Multiset<String> holders = HashMultiset.create();
+
+  Places(int common, int kept) {
+    this.common = common;
+    this.kept = kept;
+  }
+
+  /** If there is one, the caller must {@link #leave} it. */
+  synchronized boolean take(String user) {
+    return holders.size() < common + (holders.count(user) < FEW ? kept : 0) && holders.add(user);
+  }
+
+  synchronized void leave(String user) {
+    holders.remove(user);
+  }
+}

@@ -1,0 +1,110 @@
+package org.seqshard.query.gateway;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.MemoryCatalog;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.columns.RowSource;
+import org.seqshard.common.engine.Dataset;
+import org.seqshard.common.engine.Engine;
+import org.seqshard.formats.sheet.SampleInput;
+import org.seqshard.formats.text.InputFile;
+import org.seqshard.ingest.LoadCluster;
+import org.seqshard.wire.JoinNode;
+import org.seqshard.wire.Measure;
+import org.seqshard.wire.Scan;
+
+class GatewayTest {
+  private static final SampleInput SAMPLE =
+      new SampleInput(
+          "s",
+          List.of(),
+          Map.of(),
+          InputFile.ofText("s.fa", ">a\nCCGATTACAGATTCCGATTACAGATTCC"),
+          Map.of());
+
+  @TempDir Path folder;
+
+  @Test
+  void queryGoesOnWithReplicasThatItsStateDoesNotName() {
+    try (var cluster = new LoadCluster(folder, 2)) {
+      var _ = cluster.load(List.of(SAMPLE));
+      LoadCluster.Node later = cluster.nodes.getLast();
+      later.kill();
+      var record = cluster.catalog.state().nodes().get(later.name);
+      var empty = requireNonNull(record).toBuilder().setBoot(record.getBoot() + 1);
+      cluster.catalog.submit(MemoryCatalog.joining(JoinNode.newBuilder().setNode(empty))).orThrow();
+      CatalogState held = cluster.catalog.state();
+      assertTrue(held.ranges().stream().allMatch(range -> range.getReplicasCount() == 1));
+
+      later = later.restart();
+      cluster.nodes.getFirst().kill();
+
+      Engine engine = engine(later, cluster, held, new Cancellation(), Account.NONE);
+      try (RowSource rows = engine.scan(count(engine, List.of("GATTACAGATT")))) {
+        assertEquals(2L, requireNonNull(rows.next()).columns().getFirst().get(0));
+      }
+    }
+  }
+
+  @Test
+  void choiceOfSeedsIsChargedAndCanBeCancelled() {
+    var random = new Random(1);
+    List<String> motifs =
+        Stream.generate(
+                () ->
+                    random
+                        .ints(24, 0, 10)
+                        .mapToObj(i -> "ACGTRYSWKM".substring(i, i + 1))
+                        .collect(Collectors.joining()))
+            .limit(500)
+            .toList();
+    try (var cluster = new LoadCluster(folder, 2)) {
+      var _ = cluster.load(List.of(SAMPLE));
+      var cancellation = new Cancellation();
+      var charges = new AtomicInteger();
+      Account account =
+          _ -> {
+            charges.incrementAndGet();
+            cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up.");
+          };
+      Engine engine =
+          engine(cluster.nodes.getFirst(), cluster, cluster.catalog.state(), cancellation, account);
+
+      // An explanation only plans.
+      assertThrows(SeqshardException.class, () -> engine.explain(count(engine, motifs)));
+      assertEquals(1, charges.get());
+    }
+  }
+
+  private static Engine engine(
+      LoadCluster.Node node,
+      LoadCluster cluster,
+      CatalogState state,
+      Cancellation cancellation,
+      Account account) {
+    var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard);
+    return gateway.engine(state, state.dataset(), Search.AUTO, cancellation, account);
+  }
+
+  private static Scan count(Engine engine, List<String> motifs) {
+    var scan = Scan.newBuilder().setSamples(Dataset.toBytes(engine.dataset().allIds()));
+    scan.getLeftBuilder().getMatchesBuilder().addAllMotifs(motifs);
+    return scan.addMeasures(Measure.COUNT).build();
+  }
+}
