@@ -8,10 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.Chores;
@@ -57,6 +59,7 @@ import org.seqshard.ingest.upload.UploadHolders;
 import org.seqshard.ingest.upload.UploadQueue;
 import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
+import org.seqshard.wire.Upload;
 
 /** One node's part in changing the data. Its calls block, and throw SeqshardException. */
 public final class Loads implements AutoCloseable {
@@ -163,16 +166,30 @@ public final class Loads implements AutoCloseable {
     return staging.track(raw, fileName, options, target);
   }
 
+  /** Returns once the change is acknowledged, which uses up its uploads. */
+  public Outcome commit(Change change, OpenChange open) {
+    return commit(change, open, Coordinator::run);
+  }
+
   /**
-   * Returns once the change is acknowledged, which uses up its uploads.
+   * The same for a client that goes by versions.
    *
    * @param since a version after which its samples must not have changed. Without one, they must be
    *     new.
    */
+  public Outcome commit(Change change, Optional<Long> since, OpenChange open) {
+    return commit(change, open, coordinator -> coordinator.runIfUnchangedSince(since));
+  }
+
   public Outcome commit(Change change, Optional<Long> since) {
+    return commit(change, since, OpenChange.unnamed(catalog, Optional.empty()));
+  }
+
+  private Outcome commit(Change change, OpenChange open, Function<Coordinator, Outcome> run) {
     ChangeRules.check(change);
-    Outcome outcome = new Coordinator(change, since, catalog, batches, holders).run();
-    holders.discard(change.uploads().stream().map(Receipts::parse).toList(), true);
+    List<Upload> used = change.uploads().stream().map(Receipts::parse).toList();
+    Outcome outcome = run.apply(new Coordinator(change, open, catalog, batches, holders));
+    holders.discard(used, true);
     return outcome;
   }
 
@@ -180,8 +197,8 @@ public final class Loads implements AutoCloseable {
   private ChangeReply commitFor(ChangeRequest request) {
     var _ = catalog.awaitIndex(request.getIndex());
     Change change = Json.readRequest(request.getJson().toByteArray(), Change.class);
-    var since = Optional.of(request.getSince()).filter(_ -> request.hasSince());
-    Outcome outcome = new Coordinator(change, since, catalog, batches, holders).run();
+    var open = OpenChange.handedOver(catalog, request.getTicket());
+    Outcome outcome = new Coordinator(change, open, catalog, batches, holders).run();
     return ChangeReply.newBuilder()
         .setVersion(outcome.version())
         .setChanged(outcome.changed())
@@ -213,15 +230,16 @@ public final class Loads implements AutoCloseable {
     holders.discard(uploads.stream().map(Receipts::parse).toList(), false);
   }
 
-  /**
-   * Takes removed and replaced samples off every disk, which ends all earlier versions. Waits this
-   * long for the old files to be deleted.
-   *
-   * @param sinceIndex a state after which there must have been no removal, purge, or change of pins
-   *     or of how many versions are kept
-   */
+  /** See {@link Purge#run}. Waits this long for the old files to be deleted. */
+  public PurgeReport purge(OpenChange open, boolean endPins, boolean spareLater, int waitSeconds) {
+    return purge.run(open, endPins, spareLater, waitSeconds);
+  }
+
   public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
-    return purge.run(endPins, waitSeconds, sinceIndex.orElse(Long.MAX_VALUE));
+    Function<OpenChange, PurgeReport> strict = open -> purge(open, endPins, false, waitSeconds);
+    return sinceIndex.isPresent()
+        ? strict.apply(OpenChange.unnamed(catalog, sinceIndex))
+        : OpenChange.untilInTime(catalog, strict);
   }
 
   /** Waits until any files of an earlier release have been rewritten. */

@@ -37,6 +37,7 @@ import org.seqshard.server.admission.CarrierThreads;
 import org.seqshard.server.http.HttpService;
 import org.seqshard.server.http.Route;
 import org.seqshard.server.routes.Activities;
+import org.seqshard.server.routes.ChangeCalls;
 import org.seqshard.server.routes.ClusterRoutes;
 import org.seqshard.server.routes.ConsoleRoutes;
 import org.seqshard.server.routes.Engines;
@@ -140,12 +141,13 @@ public final class Node implements Closeable {
 
     var meters = NodeMeters.of(catalog, admission, folder);
     var users = new UserRoutes(catalog);
+    var changes = new ChangeCalls(catalog);
     var greeter = users.greeter(addresses.url());
     List<Route> routes =
         Stream.of(
                 new QueryRoute(catalog, engines, sql, admission).routes(),
-                new IngestRoutes(loads).routes(),
-                new PurgeRoutes(loads).routes(),
+                new IngestRoutes(loads, changes).routes(),
+                new PurgeRoutes(loads, changes).routes(),
                 new NameRoutes(catalog).routes(),
                 new VersionRoutes(catalog).routes(),
                 new ClusterRoutes(catalog, activities).routes(),
@@ -154,7 +156,8 @@ public final class Node implements Closeable {
                 new UpkeepRoutes(
                         new ClusterCheck(catalog, peers),
                         new Backups(catalog, store, copies, loads.turns()),
-                        loads::awaitMigration)
+                        loads::awaitMigration,
+                        changes)
                     .routes(),
                 users.routes(),
                 List.of(greeter.route()),

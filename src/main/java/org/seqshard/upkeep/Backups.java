@@ -1,5 +1,6 @@
 package org.seqshard.upkeep;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,8 +11,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.commons.io.function.Uncheck;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
@@ -21,6 +24,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.wire.BackupManifest;
+import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FetchRequest;
 import org.seqshard.wire.FileRef;
@@ -80,14 +84,27 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
   /**
    * Gives an empty cluster the version in a stream that has every range's files. All or nothing.
    */
-  public long restore(InputStream in) throws IOException {
+  public long restore(InputStream in, OpenChange open) {
+    return open.make(() -> Uncheck.get(() -> fill(in, open)), made -> made).getVersion();
+  }
+
+  public long restore(InputStream in) {
+    return restore(in, OpenChange.unnamed(catalog, Optional.empty()));
+  }
+
+  private ChangeOutcome fill(InputStream in, OpenChange open) throws IOException {
     try (var turn = turns.take()) {
       CatalogState state = catalog.current();
-      requireEmpty(state);
       BackupManifest manifest = BackupStream.readManifest(in);
+      long backup = Hashing.sha256().hashBytes(manifest.toByteArray()).asLong();
+      if (state.head().getRestoredBackup() == backup && state.version() == manifest.getVersion()) {
+        return open.confirm(state, state.version());
+      }
+      requireEmpty(state);
       var restore =
           RestoreVersion.newBuilder()
               .setBuild(turn.id())
+              .setBackup(backup)
               .setVersion(manifest.getVersion())
               .setSettings(manifest.getSettings())
               .addAllSamples(manifest.getSamplesList())
@@ -102,7 +119,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           restore.addRanges(receive(in, range, state, turn.id()));
         }
       }
-      return catalog.submit(Command.newBuilder().setRestoreVersion(restore)).orThrow().version();
+      return open.submit(Command.newBuilder().setRestoreVersion(restore));
     }
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.cluster.catalog.LateChanges;
+import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -180,7 +181,7 @@ class ApiTest {
     String node = cluster.url(2).toString();
     Call grant = Call.post("/v1/users").with("name", "dan");
     long seen = client.versions().index();
-    client.administer(grant, Granted.class);
+    client.grant("dan", false, false, Tokens.generate());
     client.administer(Call.delete("/v1/drain").with("node", node), Object.class);
     client.administer(Call.post("/v1/versions/keep").with("count", 50), Object.class);
 
@@ -207,7 +208,7 @@ class ApiTest {
     client.send(Call.delete("/v1/users").with("name", "fay")).close();
 
     assertEquals(ErrorCode.CONFLICT, refusal(client, grant).code());
-    client.administer(grant, Granted.class);
+    client.grant("fay", false, false, Tokens.generate());
     client.send(grant.with("replace", true)).close();
   }
 

@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.CatalogState.Layout;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.BuildRecord;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.PurgeBasis;
 import org.seqshard.wire.RestoreVersion;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.VersionRecord;
@@ -52,7 +55,8 @@ final class Builds {
     }
   }
 
-  static void commit(Draft draft, CommitVersion commit, long millis) {
+  static void commit(Draft draft, Command command, long millis) {
+    CommitVersion commit = command.getCommitVersion();
     boolean changesFiles =
         commit.getPurge() || commit.getNewRangesCount() + commit.getAdditionsCount() > 0;
     if (changesFiles || commit.getBuild() != 0) {
@@ -65,17 +69,14 @@ final class Builds {
       draft.startEpoch();
       return;
     }
+    // A ticket is refused if what it concerns has changed, so other changes need not hold it up.
     require(
-        commit.getParentVersion() == draft.head.getVersion(),
+        commit.getParentVersion() == draft.head.getVersion() || command.getTicketsCount() > 0,
         "The change builds on version %d, but the newest is %d.",
         commit.getParentVersion(),
         draft.head.getVersion());
     if (commit.getPurge()) {
-      draft.layout = Layout.of(List.of());
-      draft.head.clearVersions().clearPins().clearUnpurgedSamples();
-      if (draft.follows(Rules.FORMAT_2)) {
-        draft.head.setPurgedVersion(commit.getParentVersion() + 1);
-      }
+      purge(draft, command);
     }
     RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
     RangeChanges.addFiles(draft, commit.getAdditionsList());
@@ -84,19 +85,41 @@ final class Builds {
     for (CommitVersion.Records later : commit.getLaterList()) {
       revise(draft, later.getEndedList(), later.getStartedList(), millis);
     }
+    if (commit.getPurge()) {
+      SampleMarks.forgetPurged(draft);
+    }
+  }
+
+  private static void purge(Draft draft, Command command) {
+    List<VersionRecord> spared = List.of();
+    int unpurged = 0;
+    if (command.hasSinceIndex() && draft.head.getRemovalIndex() > command.getSinceIndex()) {
+      if (!command.getCommitVersion().hasSpared()) {
+        throw LateChanges.refusal();
+      }
+      PurgeBasis basis = command.getCommitVersion().getSpared();
+      spared =
+          draft.head.getVersionsList().stream()
+              .filter(version -> version.getVersion() >= basis.getVersion())
+              .toList();
+      unpurged = draft.head.getUnpurgedSamples() - basis.getUnpurgedSamples();
+    }
+    draft.layout = Layout.of(List.of());
+    draft.head.clearVersions().addAllVersions(spared).clearPins().setUnpurgedSamples(unpurged);
+    if (draft.follows(Rules.FORMAT_2)) {
+      draft.head.setPurgedVersion(draft.head.getVersion() + 1);
+    }
   }
 
   private static void revise(
       Draft draft, List<Integer> ended, List<SampleRecord> started, long millis) {
     long version = draft.head.getVersion() + 1;
     List<SampleRecord> records = changeRecords(draft.samples.records(), ended, started, version);
-    int losses =
-        draft.follows(Rules.FORMAT_2)
-            ? Losses.count(records, record -> record.getUntilVersion() == version)
-            : ended.size();
+    Predicate<SampleRecord> ending = record -> record.getUntilVersion() == version;
+    int losses = draft.follows(Rules.FORMAT_2) ? Losses.count(records, ending) : ended.size();
     if (losses > 0) {
       draft.head.setUnpurgedSamples(draft.head.getUnpurgedSamples() + losses);
-      LateChanges.outdatePurges(draft);
+      LateChanges.noteLoss(draft, Losses.countInFiles(records, ending) > 0);
     }
     publish(draft, version, records, millis);
   }
@@ -109,6 +132,7 @@ final class Builds {
         .head
         .setSettings(restore.getSettings().toBuilder().setMinCopies(minCopies))
         .setNextSampleId(restore.getNextSampleId())
+        .setRestoredBackup(restore.getBackup())
         .setSkippedGenerations(
             (int) Math.max(0, restore.getNextGeneration() - restore.getVersion() - 1))
         .clearVersions()

@@ -14,6 +14,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
+import org.seqshard.wire.VersionRecord;
 
 /** The next state while one command makes it. A refusal throws, and the draft is thrown away. */
 final class Draft {
@@ -48,7 +49,10 @@ final class Draft {
     require(
         command.getClaim() == 0 || command.getClaim() >= head.getFence(),
         "The change took so long that its files may have been cleaned up.");
+    Outcomes.admit(this, command);
     LateChanges.admit(this, command);
+    List<VersionRecord> retained =
+        command.getTicketsCount() > 0 ? List.copyOf(head.getVersionsList()) : List.of();
     switch (command.getChangeCase()) {
       case JOIN_NODES -> Membership.join(this, command.getJoinNodes().getJoinsList());
       case DRAIN_NODE -> Membership.drain(this, command.getDrainNode());
@@ -58,7 +62,7 @@ final class Draft {
       case QUEUE_SPLIT -> RangeChanges.queueSplit(this, command.getQueueSplit());
       case BEGIN_BUILD -> Builds.begin(this, command.getBeginBuild(), millis);
       case END_BUILD -> Builds.end(this, command.getEndBuild().getBuild());
-      case COMMIT_VERSION -> Builds.commit(this, command.getCommitVersion(), millis);
+      case COMMIT_VERSION -> Builds.commit(this, command, millis);
       case RESTORE_VERSION -> Builds.restore(this, command.getRestoreVersion(), millis);
       case REPLACE_FILES -> RangeChanges.replaceFiles(this, command.getReplaceFiles());
       case SPLIT_RANGE -> RangeChanges.split(this, command.getSplitRange());
@@ -70,12 +74,16 @@ final class Draft {
       case PIN_VERSION -> Retention.pin(this, command.getPinVersion());
       case UNPIN_VERSION -> Retention.unpin(this, command.getUnpinVersion());
       case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions(), command.getKeepDays());
+      case RETAIN_VERSIONS -> Retention.change(this, command.getRetainVersions());
+      case CONFIRM_CHANGE -> startEpoch();
+      case SETTLE_CHANGE -> Outcomes.settle(this, command.getSettleChange());
       case RAISE_FENCE -> head.setFence(Math.max(head.getFence(), command.getRaiseFence()));
       case FILLER -> throw conflict("A filler changes nothing.");
       // Refusing would let this node's state part from that of nodes that know the command.
       case CHANGE_NOT_SET ->
           throw new IllegalStateException("The catalog has a newer command. Upgrade this node.");
     }
+    Outcomes.record(this, command, retained);
     return new CatalogState(head.build(), nodes, layout, samples);
   }
 

@@ -13,6 +13,8 @@ import org.seqshard.wire.Command;
  */
 public final class LateChanges {
   public static final String REFUSAL = "Another change came first. Send this again.";
+  public static final String SAMPLES_REFUSAL =
+      "Another change to the same samples came first. Send this again.";
 
   /** Subjects share slots, so the state stays small and keeps no names. A clash costs a retry. */
   private static final int SLOTS = 256;
@@ -21,9 +23,13 @@ public final class LateChanges {
 
   private LateChanges() {}
 
-  /** Whether a purge whose client saw this index would be refused. */
+  /** Whether a pin, the rule of retention or another purge has changed since this index. */
   public static boolean isLateForPurge(CatalogState state, long sinceIndex) {
     return isLate(state.head(), VERSIONS, sinceIndex);
+  }
+
+  static SeqshardException refusal() {
+    return new SeqshardException(ErrorCode.UNAVAILABLE, REFUSAL);
   }
 
   static void admit(Draft draft, Command command) {
@@ -37,16 +43,25 @@ public final class LateChanges {
     subject(command)
         .ifPresent(
             subject -> {
-              if (command.hasSinceIndex() && isLate(draft.head, subject, command.getSinceIndex())) {
-                throw new SeqshardException(ErrorCode.UNAVAILABLE, REFUSAL);
+              long since = command.hasSinceIndex() ? command.getSinceIndex() : Long.MAX_VALUE;
+              if (isLate(draft.head, subject, since)
+                  || (command.hasRetainVersions() && draft.head.getLossIndex() > since)) {
+                throw refusal();
               }
               draft.head.putChangedIndexes(slot(subject), draft.head.getIndex());
             });
   }
 
-  /** A purge must not erase what was removed or replaced after its client gave up. */
-  static void outdatePurges(Draft draft) {
-    draft.head.putChangedIndexes(slot(VERSIONS), draft.head.getIndex());
+  /** No call may end the last version that shows what was lost after its client gave up. */
+  static void noteLoss(Draft draft, boolean inFiles) {
+    long index = draft.head.getIndex();
+    if (!draft.follows(Rules.FORMAT_3)) {
+      draft.head.putChangedIndexes(slot(VERSIONS), index);
+    } else if (inFiles) {
+      draft.head.setLossIndex(index).setRemovalIndex(index);
+    } else {
+      draft.head.setLossIndex(index);
+    }
   }
 
   private static Optional<String> subject(Command command) {
@@ -54,7 +69,7 @@ public final class LateChanges {
       case PUT_USER -> Optional.of("user " + command.getPutUser().getName());
       case REMOVE_USER -> Optional.of("user " + command.getRemoveUser());
       case DRAIN_NODE -> Optional.of("node " + command.getDrainNode().getNode());
-      case PIN_VERSION, UNPIN_VERSION, KEEP_VERSIONS -> Optional.of(VERSIONS);
+      case PIN_VERSION, UNPIN_VERSION, KEEP_VERSIONS, RETAIN_VERSIONS -> Optional.of(VERSIONS);
       case COMMIT_VERSION ->
           command.getCommitVersion().getPurge() ? Optional.of(VERSIONS) : Optional.empty();
       default -> Optional.empty();

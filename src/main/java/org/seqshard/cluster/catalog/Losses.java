@@ -4,8 +4,8 @@ import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.SampleRecord;
 
 /** Finds what samples have lost from one record to the next, which a purge must erase. */
@@ -14,21 +14,39 @@ final class Losses {
 
   /** How many samples lack something in the newest version that the ended records show. */
   static int count(List<SampleRecord> records, Predicate<SampleRecord> ended) {
+    return count(records, ended, Losses::keepsAll);
+  }
+
+  /** The same for what the ranges' files hold. */
+  static int countInFiles(List<SampleRecord> records, Predicate<SampleRecord> ended) {
+    return count(records, ended, Losses::keepsTracks);
+  }
+
+  private static int count(
+      List<SampleRecord> records,
+      Predicate<SampleRecord> ended,
+      BiPredicate<SampleRecord, SampleRecord> keeps) {
     Map<Integer, SampleRecord> newest =
         Maps.uniqueIndex(
             records.stream().filter(r -> r.getUntilVersion() == 0).toList(), SampleRecord::getId);
     return (int)
         records.stream()
-            .filter(old -> ended.test(old) && !keepsAll(newest.get(old.getId()), old))
+            .filter(ended)
+            .filter(
+                old ->
+                    !newest.containsKey(old.getId()) || !keeps.test(newest.get(old.getId()), old))
             .mapToInt(SampleRecord::getId)
             .distinct()
             .count();
   }
 
-  private static boolean keepsAll(@Nullable SampleRecord next, SampleRecord old) {
-    return next != null
-        && Set.copyOf(next.getTagsList()).containsAll(old.getTagsList())
+  private static boolean keepsAll(SampleRecord next, SampleRecord old) {
+    return Set.copyOf(next.getTagsList()).containsAll(old.getTagsList())
         && next.getAttributesMap().entrySet().containsAll(old.getAttributesMap().entrySet())
-        && next.getTracksMap().entrySet().containsAll(old.getTracksMap().entrySet());
+        && keepsTracks(next, old);
+  }
+
+  private static boolean keepsTracks(SampleRecord next, SampleRecord old) {
+    return next.getTracksMap().entrySet().containsAll(old.getTracksMap().entrySet());
   }
 }

@@ -12,6 +12,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogHeadOrBuilder;
 import org.seqshard.wire.PinVersion;
+import org.seqshard.wire.RetainVersions;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.VersionRecord;
 
@@ -58,6 +59,18 @@ final class Retention {
     trim(draft, draft.samples.records());
   }
 
+  static void change(Draft draft, RetainVersions change) {
+    if (change.hasPin()) {
+      pin(draft, change.getPin());
+    }
+    if (change.hasUnpin()) {
+      unpin(draft, change.getUnpin());
+    }
+    if (change.hasKeepVersions()) {
+      keep(draft, change.getKeepVersions(), change.getKeepDays());
+    }
+  }
+
   /**
    * Gives the default days to a cluster of release 0.1.0 that had the default count. Reading its
    * stored state so would replay its log to other versions than those whose data the files have.
@@ -89,7 +102,7 @@ final class Retention {
     draft.head.clearVersions().addAllVersions(kept);
     var numbers = new TreeSet<>(kept.stream().map(VersionRecord::getVersion).toList());
     List<SampleRecord> shown = records.stream().filter(r -> isShown(r, numbers)).toList();
-    if (draft.follows(Rules.FORMAT_2)) {
+    if (draft.follows(Rules.FORMAT_2) && !draft.follows(Rules.FORMAT_3)) {
       Set<String> names = shown.stream().map(SampleRecord::getName).collect(Collectors.toSet());
       draft.head.setForgottenVersion(
           records.stream()

@@ -1,13 +1,16 @@
 package org.seqshard.common.api;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.SampleRecord;
 
 /** What a change must be like whatever is stored. The limits keep the catalog small. */
 public final class ChangeRules {
@@ -37,6 +40,31 @@ public final class ChangeRules {
     limit(chars, MOST_DESCRIPTION_CHARS_IN_ALL, "characters of tags and attributes in one change");
   }
 
+  /**
+   * Refuses an edit that takes a sample past the limit. One that was stored past it may still get
+   * no longer.
+   */
+  public static void checkEdit(SampleRecord old, SampleRecord edited) {
+    if (descriptionChars(edited) > descriptionChars(old)) {
+      limitDescription(descriptionChars(edited), old.getName());
+    }
+  }
+
+  private static long descriptionChars(SampleRecord record) {
+    return Stream.of(
+            record.getTagsList(),
+            record.getAttributesMap().keySet(),
+            record.getAttributesMap().values(),
+            record.getTracksMap().keySet())
+        .flatMap(Collection::stream)
+        .mapToLong(String::length)
+        .sum();
+  }
+
+  private static void limitDescription(long chars, String sample) {
+    limit(chars, MOST_DESCRIPTION_CHARS, "characters of tags and attributes for " + sample);
+  }
+
   private static void checkSampleName(String name, Set<String> seen) {
     var _ = checkName("sample", name);
     require(seen.add(name), "The change names sample \"" + name + "\" twice.");
@@ -57,7 +85,7 @@ public final class ChangeRules {
       require(track.getValue() != null, "A track names an upload, and never null.");
       chars += checkName("track", track.getKey());
     }
-    limit(chars, MOST_DESCRIPTION_CHARS, "characters of tags and attributes for " + sample.name());
+    limitDescription(chars, sample.name());
     return chars;
   }
 

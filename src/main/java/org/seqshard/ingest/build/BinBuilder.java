@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
-import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.marks.MarksIndex;
@@ -67,7 +66,7 @@ public final class BinBuilder {
     try (var suffixes = new NewSuffixes(task.getSectionsList(), marks, stride(), store)) {
       List<FileRef> files =
           task.getRebuild()
-              ? rebuild(existing, task.getIndex(), suffixes.newText())
+              ? rebuild(existing, task, suffixes.newText())
               : extend(existing, staged, suffixes.newText(), stop);
       var after = BinRange.open(Stream.concat(kept.stream(), store.open(files).stream()).toList());
       return result(suffixes.finish(after), _ -> List.of())
@@ -127,10 +126,13 @@ public final class BinBuilder {
     }
   }
 
-  private List<FileRef> rebuild(List<StoredFile> existing, long index, NewText newText) {
-    CatalogState state = catalog.awaitIndex(index);
+  private List<FileRef> rebuild(List<StoredFile> existing, BinTask task, NewText newText) {
     var shown =
-        new VisibleRecords(state.awaitsMigration() ? state.samples() : state.dataset().samples());
+        new VisibleRecords(
+            catalog.awaitIndex(task.getIndex()).samples().stream()
+                .filter(
+                    r -> r.getUntilVersion() == 0 || r.getUntilVersion() > task.getFirstVersion())
+                .toList());
     List<FileRef> files =
         BinRangeFiles.rebuild(existing, shown.samples(), shown, shown.holders(), store, newText);
     // As after a merge: damage that came after a check would get fresh checksums.

@@ -57,10 +57,10 @@ public final class BuildRunner {
     }
   }
 
-  /** Like {@link #run}, but makes every range anew from what the parent keeps. */
-  public CommitVersion rebuild(BuildTurns.Turn turn, CatalogState parent) {
-    return run(
-        turn, parent, BinTask.newBuilder().setRebuild(true).setIndex(parent.index()).build());
+  /** Like {@link #run}, but makes every range anew for the retained versions from this one on. */
+  public CommitVersion rebuild(BuildTurns.Turn turn, CatalogState parent, long firstVersion) {
+    var task = BinTask.newBuilder().setRebuild(true).setIndex(parent.index());
+    return run(turn, parent, task.setFirstVersion(firstVersion).build());
   }
 
   private Map<Long, Set<String>> recall(long work) {

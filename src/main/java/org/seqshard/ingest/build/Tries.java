@@ -3,6 +3,7 @@ package org.seqshard.ingest.build;
 import java.time.Duration;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -47,7 +48,7 @@ public final class Tries {
   }
 
   private static boolean isWorthAnotherTry(SeqshardException failure) {
-    return !(failure instanceof Final)
+    return !(failure instanceof Final || failure instanceof OpenChange.Late)
         && (NodeCalls.culprit(failure).isPresent()
             ? failure.code().httpStatus() >= 500
             : failure.code() == ErrorCode.UNAVAILABLE);

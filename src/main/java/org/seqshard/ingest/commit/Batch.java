@@ -17,6 +17,7 @@ import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.wire.Addition;
 import org.seqshard.wire.BinTask;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.Upload;
 
@@ -119,7 +120,9 @@ final class Batch {
       CommitVersion.Builder commit = newest.getFirst().toCommit().mergeFrom(files);
       newest.stream().skip(1).forEach(later -> commit.addLater(later.records()));
       try {
-        return Tries.commit(catalog, commit);
+        var command = Command.newBuilder().setCommitVersion(commit);
+        members.forEach(member -> command.addTickets(member.owner().ticket()));
+        return Tries.commit(catalog, command);
       } catch (SeqshardException e) {
         if (e.code() != ErrorCode.UNAVAILABLE || catalog.current().version() == state.version()) {
           throw e;

@@ -3,14 +3,15 @@ package org.seqshard.ingest.commit;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
-import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.LateChanges;
+import org.seqshard.cluster.catalog.OpenChange;
+import org.seqshard.cluster.catalog.SampleMarks;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
@@ -21,9 +22,11 @@ import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.ingest.upload.UploadHolders;
 import org.seqshard.wire.Addition;
+import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
-import org.seqshard.wire.SampleRecord;
+import org.seqshard.wire.ChangeTicket;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.Upload;
 
 /** Sees one change through to its commit, on this node or on the one that is building. */
@@ -32,7 +35,7 @@ public final class Coordinator {
   private static final int MOST_JITTER_MILLIS = 500;
 
   private final Change change;
-  private final Optional<Long> since;
+  private final OpenChange open;
   private final Catalog catalog;
   private final Batches batches;
   private final UploadHolders holders;
@@ -40,35 +43,48 @@ public final class Coordinator {
   /** The builders that were given the change and gave no outcome. They may yet commit it. */
   private final Set<String> silentBuilders = new HashSet<>();
 
-  private final Set<SampleRecord> firstSeen;
-
-  /** A version that had been made when the change was sent. */
-  private final long sentAfter;
-
   public Coordinator(
-      Change change,
-      Optional<Long> since,
-      Catalog catalog,
-      Batches batches,
-      UploadHolders holders) {
+      Change change, OpenChange open, Catalog catalog, Batches batches, UploadHolders holders) {
     this.change = change;
-    this.since = since;
+    this.open = open;
     this.catalog = catalog;
     this.batches = batches;
     this.holders = holders;
-    this.sentAfter = since.orElseGet(() -> newestAtUpload(change));
-    try (StateHold hold = catalog.hold()) {
-      this.firstSeen =
-          recordsOfNamedSamples(hold.state()).stream()
-              .filter(
-                  record ->
-                      Math.max(record.getFromVersion(), record.getUntilVersion())
-                          <= since.orElse(0L))
-              .collect(Collectors.toSet());
+    open.concern(change.names());
+  }
+
+  /**
+   * For a client that gives no index, but the version that it saw, or else may only bring new
+   * samples. The ticket covers all that comes after this look.
+   */
+  public Outcome runIfUnchangedSince(Optional<Long> version) {
+    return open.make(
+        () -> {
+          requireUnchangedSince(version);
+          return Tries.run(this::tryOnce);
+        },
+        Coordinator::told);
+  }
+
+  private void requireUnchangedSince(Optional<Long> version) {
+    CatalogState state = newest();
+    Set<String> names = change.names();
+    boolean late =
+        SampleMarks.lastVersion(state, names) > version.orElseGet(this::newestAtUpload)
+            || (version.isEmpty()
+                && state.samples().stream().anyMatch(record -> names.contains(record.getName())));
+    if (late && new Revision(change, state, 0, state.nextSampleId()).madeIn().isEmpty()) {
+      throw version.isPresent()
+          ? new OpenChange.Late(LateChanges.SAMPLES_REFUSAL)
+          : new SeqshardException(
+              ErrorCode.CONFLICT,
+              "This change names a sample that exists or may have existed, so it must say which version you saw."
+                  + " Send it again with ?since=%d. Nothing was changed."
+                      .formatted(state.version()));
     }
   }
 
-  private static long newestAtUpload(Change change) {
+  private long newestAtUpload() {
     return change.uploads().stream()
         .map(Receipts::parse)
         .mapToLong(Upload::getVersion)
@@ -77,29 +93,28 @@ public final class Coordinator {
   }
 
   public Outcome run() {
-    try {
-      return Tries.run(this::tryOnce);
-    } catch (SeqshardException e) {
-      if (silentBuilders.isEmpty() || e.code().httpStatus() < 500) {
-        throw e;
-      }
-      throw new SeqshardException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "The change may or may not have been made; repeat it to settle that. " + e.getMessage());
-    }
+    return open.make(() -> Tries.run(this::tryOnce), Coordinator::told);
+  }
+
+  private static Outcome told(ChangeOutcome outcome) {
+    return new Outcome(outcome.getVersion(), outcome.getChanged());
   }
 
   private Outcome tryOnce() {
     while (true) {
-      Revision revision = reviseNewest();
+      CatalogState state = newest();
+      Revision revision = revise(state, 0, state.nextSampleId());
+      OptionalLong madeIn = revision.madeIn();
+      if (madeIn.isPresent()) {
+        return told(open.confirm(state, madeIn.getAsLong()));
+      }
       if (revision.additions().isEmpty()) {
-        return revision
-            .earlierOutcome()
-            .orElseGet(() -> new Outcome(Tries.commit(catalog, revision.toCommit()), true));
+        var command = Command.newBuilder().setCommitVersion(revision.toCommit());
+        return new Outcome(Tries.commit(catalog, open.stamp(command)), true);
       }
       // Before the wait for a turn, so that the client need not wait to hear of a loss.
       requireUploads(revision);
-      CatalogState state = catalog.current();
+      state = catalog.current();
       Optional<String> builder = otherBuilder(state);
       Optional<Outcome> outcome =
           builder.isPresent() ? handOver(builder.get(), state) : batches.build(this);
@@ -107,6 +122,12 @@ public final class Coordinator {
         return outcome.get();
       }
     }
+  }
+
+  /** Has all that was acknowledged, and what is committed but does not show yet. */
+  private CatalogState newest() {
+    catalog.hold().close();
+    return catalog.current();
   }
 
   /** The node to hand the change to, if it is not to be built here. */
@@ -118,14 +139,18 @@ public final class Coordinator {
     var request =
         ChangeRequest.newBuilder()
             .setJson(ByteString.copyFrom(Json.write(change)))
+            .setTicket(ticket())
             .setIndex(state.index());
-    since.ifPresent(request::setSince);
     try {
       ChangeReply reply = batches.calls().call(builder, stub -> stub.commitChange(request.build()));
       return Optional.of(new Outcome(reply.getVersion(), reply.getChanged()));
     } catch (SeqshardException e) {
       if (e.code().httpStatus() < 500) {
         throw NodeCalls.withoutCulprit(e);
+      }
+      open.doubt();
+      if (e.details().containsKey(Outcome.VOID)) {
+        throw new OpenChange.Late(e.getMessage());
       }
       silentBuilders.add(builder);
       Tries.pause(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MOST_JITTER_MILLIS)));
@@ -137,57 +162,21 @@ public final class Coordinator {
     return change;
   }
 
+  ChangeTicket ticket() {
+    return open.ticket();
+  }
+
   void requireUploads(Revision revision) {
     holders.require(revision.additions().stream().map(Addition::getUpload).toList());
   }
 
-  /**
-   * A version shows only a delay after it commits. A commit must build on it at once, but a repeat
-   * may not name it before every query would read it.
-   */
-  private Revision reviseNewest() {
-    try (StateHold hold = catalog.hold()) {
-      Revision shown = revise(hold.state(), 0, hold.state().nextSampleId());
-      CatalogState committed = catalog.current();
-      if (shown.earlierOutcome().isPresent() || committed.version() == hold.state().version()) {
-        return shown;
-      }
-      Revision newest = revise(committed, 0, committed.nextSampleId());
-      return newest.earlierOutcome().isPresent() ? shown : newest;
-    }
-  }
-
-  /**
-   * A node that wakes from a pause may hold a change that its client has long since made through
-   * another node, and then undone. So only a client that still listens can have it made again. The
-   * request may have lain unread all through the pause, so the client says what it had seen.
-   */
+  /** Throws if another try has settled the change, or a later change has come first. */
   Revision revise(CatalogState state, int generation, int firstId) {
+    open.requireOpen(state);
     var revision = new Revision(change, state, generation, firstId);
-    if (revision.earlierOutcome().isEmpty() && mayBeLate(state)) {
-      throw since.isPresent()
-          ? new Tries.Final(
-              ErrorCode.UNAVAILABLE,
-              "Another change to the same samples came first. Send this again.")
-          : new Tries.Final(
-              ErrorCode.CONFLICT,
-              "This change names a sample that exists or may have existed, so it must say which version you saw."
-                  + " Send it again with ?since=%d. Nothing was changed."
-                      .formatted(state.version()));
+    if (revision.madeIn().isEmpty()) {
+      open.requireSamplesUnchanged(state);
     }
     return revision;
-  }
-
-  /** A name that the catalog does not know may be one that it has forgotten since. */
-  private boolean mayBeLate(CatalogState state) {
-    List<SampleRecord> records = recordsOfNamedSamples(state);
-    long known = records.stream().map(SampleRecord::getName).distinct().count();
-    return !firstSeen.containsAll(records)
-        || (known < change.names().size() && state.head().getForgottenVersion() > sentAfter);
-  }
-
-  private List<SampleRecord> recordsOfNamedSamples(CatalogState state) {
-    Set<String> names = change.names();
-    return state.samples().stream().filter(record -> names.contains(record.getName())).toList();
   }
 }

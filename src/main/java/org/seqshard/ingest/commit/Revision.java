@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
-import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.wire.Addition;
@@ -58,11 +58,9 @@ final class Revision {
     change.remove().forEach(this::remove);
   }
 
-  /** The version that made the change, if it has been made already. */
-  Optional<Outcome> earlierOutcome() {
-    return started.isEmpty() && ended.isEmpty()
-        ? Optional.of(new Outcome(madeIn, false))
-        : Optional.empty();
+  /** The version that made it so, if the change finds nothing to do. */
+  OptionalLong madeIn() {
+    return started.isEmpty() && ended.isEmpty() ? OptionalLong.of(madeIn) : OptionalLong.empty();
   }
 
   List<Addition> additions() {
@@ -157,7 +155,9 @@ final class Revision {
                 throw conflict(old, "another track \"" + name + "\"");
               }
             });
-    start(describe(old.toBuilder(), sample, old.getTracksMap()), old);
+    SampleRecord edited = describe(old.toBuilder(), sample, old.getTracksMap());
+    ChangeRules.checkEdit(old, edited);
+    start(edited, old);
   }
 
   private SampleRecord describe(

@@ -37,7 +37,7 @@ public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
         return parent.version();
       }
       LOG.info("Rewriting the files of an earlier release. Queries and loads wait for that.");
-      CommitVersion files = builds.rebuild(turn, parent);
+      CommitVersion files = builds.rebuild(turn, parent, 0);
       return Tries.commit(catalog, files.toBuilder().setBuild(turn.id()).setMigration(true));
     }
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.LateChanges;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
@@ -14,73 +15,32 @@ import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
+import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
-import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.PurgeBasis;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
-import org.seqshard.wire.VersionRecord;
 
 /**
  * Takes removed samples off the disks. Their private text lies among shared text in the
  * dictionaries, so every range is built anew from the samples that remain.
  */
 public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildTurns turns) {
-  /** Does only the sweep if nothing has been removed or replaced since the last purge. */
-  public PurgeReport run(boolean endPins, int waitSeconds, long sinceIndex) {
-    requireInTime(sinceIndex);
-    List<Long> ended;
-    try (BuildTurns.Turn turn = turns.take()) {
-      ended = turn.keepTrying(() -> rebuild(turn, endPins, sinceIndex));
-    }
-    return report(ended, SweepTask.newBuilder().setWaitSeconds(waitSeconds));
+  /**
+   * Erases what was removed or replaced before this call, and does only the sweep if nothing was.
+   *
+   * @param spareLater whether to go on if samples or tracks are removed meanwhile, and to leave
+   *     those and their versions for the next purge
+   */
+  public PurgeReport run(OpenChange open, boolean endPins, boolean spareLater, int waitSeconds) {
+    ChangeOutcome outcome =
+        open.make(() -> new Erasure(open, endPins, spareLater).run(), made -> made);
+    CatalogState state = catalog.current();
+    return new PurgeReport(
+        outcome.getVersion(), outcome.getEndedVersionsList(), sweep(state, waitSeconds));
   }
 
   public PurgeReport verify(int waitSeconds) {
-    return report(List.of(), SweepTask.newBuilder().setWaitSeconds(waitSeconds));
-  }
-
-  private void requireInTime(long sinceIndex) {
-    if (LateChanges.isLateForPurge(catalog.current(), sinceIndex)) {
-      throw new Tries.Final(ErrorCode.UNAVAILABLE, LateChanges.REFUSAL);
-    }
-  }
-
-  /** Returns the versions that it ended. */
-  private List<Long> rebuild(BuildTurns.Turn turn, boolean endPins, long sinceIndex) {
-    requireInTime(sinceIndex);
-    try (StateHold hold = catalog.hold()) {
-      CatalogState parent = hold.state();
-      parent.requireMigrated();
-      if (parent.unpurgedSamples() == 0) {
-        return List.of();
-      }
-      requireNoPins(parent, endPins);
-      CommitVersion files = builds.rebuild(turn, parent);
-      CatalogState newest = catalog.current();
-      requireNoPins(newest, endPins);
-      if (newest.head().getUnpurgedSamples() != parent.head().getUnpurgedSamples()) {
-        throw new SeqshardException(
-            ErrorCode.UNAVAILABLE, "A sample or track was removed during the purge.");
-      }
-      var commit =
-          files.toBuilder().setBuild(turn.id()).setParentVersion(newest.version()).setPurge(true);
-      // A pin makes no version, so the parent version does not show one that came after the check.
-      long seen = Math.min(sinceIndex, newest.index());
-      Tries.commit(catalog, Command.newBuilder().setCommitVersion(commit).setSinceIndex(seen));
-      return newest.head().getVersionsList().stream().map(VersionRecord::getVersion).toList();
-    }
-  }
-
-  private static void requireNoPins(CatalogState state, boolean endPins) {
-    if (!endPins && state.head().getPinsCount() > 0) {
-      throw new SeqshardException(
-          ErrorCode.CONFLICT,
-          "A purge ends every earlier version, and these are pinned: %s. Unpin them, or use --end-pins."
-              .formatted(state.head().getPinsMap()));
-    }
-  }
-
-  private PurgeReport report(List<Long> ended, SweepTask.Builder task) {
     CatalogState state;
     // Held any longer, the state would itself keep old files from being deleted.
     try (StateHold hold = catalog.hold()) {
@@ -94,10 +54,88 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
               + unpurged
               + ".");
     }
-    SweepTask sweep = task.setIndex(state.index()).build();
-    InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, sweep))
-        .forEach(problem -> problem.ifPresent(problems::add));
-    return new PurgeReport(state.version(), ended, problems);
+    problems.addAll(sweep(state, waitSeconds));
+    return new PurgeReport(state.version(), List.of(), problems);
+  }
+
+  /** The part that changes the catalog. */
+  private final class Erasure {
+    private final OpenChange open;
+    private final boolean endPins;
+    private final boolean spareLater;
+    private final long sinceIndex;
+    private final PurgeBasis basis;
+    private final boolean needed;
+
+    Erasure(OpenChange open, boolean endPins, boolean spareLater) {
+      this.open = open;
+      this.endPins = endPins;
+      this.spareLater = spareLater;
+      this.sinceIndex = open.ticket().getSinceIndex();
+      catalog.hold().close();
+      CatalogState state = catalog.current();
+      state.requireMigrated();
+      if (state.head().getLossIndex() > sinceIndex) {
+        throw new OpenChange.Late(LateChanges.REFUSAL);
+      }
+      requireInTime(state);
+      this.basis =
+          PurgeBasis.newBuilder()
+              .setVersion(state.version())
+              .setUnpurgedSamples(state.head().getUnpurgedSamples())
+              .build();
+      this.needed = state.unpurgedSamples() > 0;
+    }
+
+    ChangeOutcome run() {
+      try (BuildTurns.Turn turn = turns.take()) {
+        return turn.keepTrying(() -> rebuild(turn));
+      }
+    }
+
+    private void requireInTime(CatalogState state) {
+      open.requireOpen(state);
+      if (LateChanges.isLateForPurge(state, sinceIndex)
+          || (!spareLater && state.head().getRemovalIndex() > sinceIndex)) {
+        throw new OpenChange.Late(LateChanges.REFUSAL);
+      }
+    }
+
+    private ChangeOutcome rebuild(BuildTurns.Turn turn) {
+      requireInTime(catalog.current());
+      try (StateHold hold = catalog.hold()) {
+        CatalogState parent = hold.state();
+        if (!needed) {
+          return open.confirm(parent, parent.version());
+        }
+        requireNoPins(parent, endPins);
+        var commit = builds.rebuild(turn, parent, basis.getVersion()).toBuilder();
+        commit.setBuild(turn.id()).setParentVersion(parent.version()).setPurge(true);
+        if (spareLater) {
+          commit.setSpared(basis);
+        }
+        Tries.commit(catalog, open.stamp(Command.newBuilder().setCommitVersion(commit)));
+        return open.outcome().orElseThrow();
+      }
+    }
+  }
+
+  private static void requireNoPins(CatalogState state, boolean endPins) {
+    if (!endPins && state.head().getPinsCount() > 0) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT,
+          "A purge ends every earlier version, and these are pinned: %s. Unpin them, or use --end-pins."
+              .formatted(state.head().getPinsMap()));
+    }
+  }
+
+  /** Returns what still stands in the way. */
+  private List<String> sweep(CatalogState state, int waitSeconds) {
+    var task = SweepTask.newBuilder().setWaitSeconds(waitSeconds).setIndex(state.index()).build();
+    return InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, task))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private Optional<String> sweep(String node, SweepTask task) {

@@ -1,5 +1,8 @@
 package org.seqshard.server.http;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.http.HeaderNames;
@@ -14,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
@@ -80,6 +84,15 @@ public final class Exchange {
   public Optional<String> parameter(String name) {
     var query = request.query();
     return query.contains(name) ? Optional.of(query.get(name)) : Optional.empty();
+  }
+
+  /** The method, the path and the other parameters, in an order of their own. */
+  public String callWithout(String parameter) {
+    return Stream.of(request.query().rawValue().split("&"))
+        .filter(pair -> !pair.startsWith(parameter + "="))
+        .sorted()
+        .collect(
+            joining("&", request.prologue().method().text() + request.path().path() + "?", ""));
   }
 
   public String required(String name) {
@@ -214,6 +227,7 @@ public final class Exchange {
 
   /** Throws if the client has hung up, as it has after giving up on a request that is read late. */
   public void requireClientWaits() {
+    checkState(bodyRead, "a hang-up shows only behind the body");
     watchForHangUp();
     Uninterruptibles.sleepUninterruptibly(HANG_UP_NOTICED);
     cancellation.check();

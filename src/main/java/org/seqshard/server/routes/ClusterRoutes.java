@@ -3,6 +3,7 @@ package org.seqshard.server.routes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
@@ -59,10 +60,16 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
   }
 
   private void drain(Exchange exchange, boolean draining) throws IOException {
-    String node = find(exchange.required("node"), catalog.current().nodes());
-    var command = DrainNode.newBuilder().setNode(node).setDraining(draining);
-    AdminChanges.submit(catalog, exchange, Command.newBuilder().setDrainNode(command));
-    exchange.sendJson(drainOf(node));
+    String named = exchange.required("node");
+    new ChangeCalls(catalog)
+        .submit(
+            exchange,
+            () -> {
+              var drain = DrainNode.newBuilder().setNode(known(named)).setDraining(draining);
+              return Command.newBuilder().setDrainNode(drain);
+            });
+    // By the time of a repeat, the node may have left.
+    exchange.sendJson(drainOf(find(named, catalog.current().nodes()).orElse(named)));
   }
 
   /** A node that is out of touch, or behind, does not know what the other holds. */
@@ -72,7 +79,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     String node = exchange.required("node");
     CatalogState state = catalog.current();
     boolean left = state.head().getFormerNodesList().contains(node);
-    exchange.sendJson(drainOf(left ? node : find(node, state.nodes())));
+    exchange.sendJson(drainOf(left ? node : known(node)));
   }
 
   private Drain drainOf(String node) {
@@ -83,16 +90,22 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     return new Drain(node, empty, state.index(), oldest);
   }
 
-  private static String find(String nameOrUrl, Map<String, NodeRecord> nodes) {
+  private static Optional<String> find(String nameOrUrl, Map<String, NodeRecord> nodes) {
     return nodes.values().stream()
         .filter(node -> node.getName().equals(nameOrUrl) || node.getHttpUrl().equals(nameOrUrl))
         .map(NodeRecord::getName)
-        .findAny()
+        .findAny();
+  }
+
+  private String known(String nameOrUrl) {
+    CatalogState state = catalog.current();
+    return find(nameOrUrl, state.nodes())
         .orElseThrow(
             () ->
                 new SeqshardException(
                     ErrorCode.UNKNOWN_NAME,
                     "No node has the name or URL \"%s\".%s"
-                        .formatted(nameOrUrl, Suggestion.didYouMean(nameOrUrl, nodes.keySet()))));
+                        .formatted(
+                            nameOrUrl, Suggestion.didYouMean(nameOrUrl, state.nodes().keySet()))));
   }
 }

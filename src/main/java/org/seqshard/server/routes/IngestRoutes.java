@@ -5,9 +5,11 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.Foreground;
+import org.seqshard.common.Json;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
@@ -19,7 +21,7 @@ import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
 
 /** Files in and out, and the commits that make versions of them. */
-public record IngestRoutes(Loads loads) {
+public record IngestRoutes(Loads loads, ChangeCalls changes) {
   private static final long LARGEST_UPLOAD_BYTES = 256L << 30;
   private static final int LARGEST_PIECE_BYTES = 4 << 20;
   private static final int STEP_BYTES = 1 << 16;
@@ -120,7 +122,8 @@ public record IngestRoutes(Loads loads) {
   }
 
   private void commit(Exchange exchange) throws IOException {
-    Change change = exchange.json(Change.class);
+    byte[] body = exchange.body();
+    Change change = Json.readRequest(body, Change.class);
     exchange.note(
         "samples",
         Exchange.abridge(
@@ -130,7 +133,13 @@ public record IngestRoutes(Loads loads) {
                 .toList()
                 .toString()));
     exchange.note("removed", change.remove());
-    Outcome outcome = loads.commit(change, exchange.number("since", 0, Long.MAX_VALUE));
+    Optional<Long> since = exchange.number("since", 0, Long.MAX_VALUE);
+    boolean byIndex = since.isEmpty() && ChangeCalls.sinceIndex(exchange).isPresent();
+    Outcome outcome =
+        changes.make(
+            exchange,
+            body,
+            open -> byIndex ? loads.commit(change, open) : loads.commit(change, since, open));
     exchange.note("version", outcome.version());
     exchange.sendJson(outcome);
   }

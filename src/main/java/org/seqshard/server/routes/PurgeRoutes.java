@@ -9,7 +9,7 @@ import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
 
 /** Taking removed samples off the disks, and checking that they are gone. */
-public record PurgeRoutes(Loads loads) {
+public record PurgeRoutes(Loads loads, ChangeCalls changes) {
   private static final long USUAL_WAIT_SECONDS = 120;
   private static final long LONGEST_WAIT_SECONDS = 3600;
 
@@ -21,8 +21,11 @@ public record PurgeRoutes(Loads loads) {
 
   private void purge(Exchange exchange) throws IOException {
     boolean endPins = exchange.flag("end_pins");
+    boolean spareLater = exchange.flag("spare_later");
+    int wait = waitSeconds(exchange);
     PurgeReport report =
-        loads.purge(endPins, waitSeconds(exchange), AdminChanges.sinceIndex(exchange));
+        changes.make(
+            exchange, exchange.body(), open -> loads.purge(open, endPins, spareLater, wait));
     exchange.note("version", report.version());
     exchange.sendJson(report);
   }

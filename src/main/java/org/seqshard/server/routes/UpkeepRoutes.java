@@ -1,9 +1,13 @@
 package org.seqshard.server.routes;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Set;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -11,7 +15,8 @@ import org.seqshard.upkeep.Backups;
 import org.seqshard.upkeep.ClusterCheck;
 
 /** Check, backup and restore. */
-public record UpkeepRoutes(ClusterCheck check, Backups backups, Runnable awaitMigration) {
+public record UpkeepRoutes(
+    ClusterCheck check, Backups backups, Runnable awaitMigration, ChangeCalls changes) {
   /** Names the files that the client has already. */
   public record BackupRequest(@Nullable Set<String> have) {}
 
@@ -32,8 +37,15 @@ public record UpkeepRoutes(ClusterCheck check, Backups backups, Runnable awaitMi
   }
 
   private void restore(Exchange exchange) throws IOException {
-    long version = backups.restore(exchange.bodyStream(Long.MAX_VALUE));
+    InputStream body = exchange.bodyStream(Long.MAX_VALUE);
+    exchange.sendJson(changes.makeFromStream(exchange, open -> restore(body, open)));
+  }
+
+  private Restored restore(InputStream body, OpenChange open) {
+    long version = backups.restore(body, open);
+    // If it was made before, the client is still sending, and looks for no reply until it has.
+    var _ = Uncheck.get(() -> body.transferTo(OutputStream.nullOutputStream()));
     awaitMigration.run();
-    exchange.sendJson(new Restored(version));
+    return new Restored(version);
   }
 }

@@ -1,6 +1,7 @@
 package org.seqshard.server.routes;
 
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
@@ -15,8 +16,10 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Greeting;
+import org.seqshard.common.api.NewToken;
 import org.seqshard.common.api.TokenHash;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Caller;
@@ -105,19 +108,46 @@ public record UserRoutes(Catalog catalog) {
           case "admin" -> UserRecord.Role.ADMIN;
           default -> throw new SeqshardException(ErrorCode.BAD_INPUT, "A role is reader or admin.");
         };
-    if (catalog.current().head().containsUsers(name) && !exchange.flag("replace")) {
+    byte[] body = exchange.body();
+    // A repeat could not show a token that the first try had drawn.
+    String token = ChangeCalls.hasId(exchange) ? null : Tokens.generate();
+    UserRecord user =
+        UserRecord.newBuilder()
+            .setName(name)
+            .setRole(role)
+            .setTokenHash(
+                hash(token == null ? Json.readRequest(body, NewToken.class) : NewToken.of(token)))
+            .build();
+    new ChangeCalls(catalog).submit(exchange, body, () -> put(user, exchange.flag("replace")));
+    exchange.sendJson(token == null ? Map.of() : new Granted(token));
+  }
+
+  private static ByteString hash(NewToken token) {
+    String hash = token.tokenSha256();
+    if (hash == null || !hash.matches("\\p{XDigit}{64}")) {
       throw new SeqshardException(
-          ErrorCode.CONFLICT, name + " has a token. Ask to replace it, which ends the old one.");
+          ErrorCode.BAD_INPUT, "With a change_id, give token_sha256 as 64 hexadecimal digits.");
     }
-    String token = Tokens.generate();
-    AdminChanges.submit(
-        catalog, exchange, Command.newBuilder().setPutUser(Tokens.user(name, role, token)));
-    exchange.sendJson(new Granted(token));
+    return ByteString.fromHex(hash);
+  }
+
+  /** The catalog refuses the command if the user changes after this look. */
+  private Command.Builder put(UserRecord user, boolean replace) {
+    Map<String, UserRecord> users = catalog.current().head().getUsersMap();
+    if (users.containsKey(user.getName()) && !replace) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT,
+          user.getName() + " has a token. Ask to replace it, which ends the old one.");
+    }
+    if (users.values().stream().anyMatch(old -> old.getTokenHash().equals(user.getTokenHash()))) {
+      throw new SeqshardException(ErrorCode.CONFLICT, "That token is in use. Draw a new one.");
+    }
+    return Command.newBuilder().setPutUser(user);
   }
 
   private void revoke(Exchange exchange) throws IOException {
-    AdminChanges.submit(
-        catalog, exchange, Command.newBuilder().setRemoveUser(exchange.required("name")));
+    String name = exchange.required("name");
+    new ChangeCalls(catalog).submit(exchange, () -> Command.newBuilder().setRemoveUser(name));
     exchange.sendJson(Map.of());
   }
 }

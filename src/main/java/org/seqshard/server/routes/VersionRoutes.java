@@ -5,8 +5,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Versions;
 import org.seqshard.common.api.Versions.Version;
 import org.seqshard.server.http.Access;
@@ -14,7 +16,7 @@ import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
 import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.Command;
-import org.seqshard.wire.PinVersion;
+import org.seqshard.wire.RetainVersions;
 import org.seqshard.wire.VersionRecord;
 
 /** The versions that can still be read. Each call answers with their list. */
@@ -32,14 +34,16 @@ public record VersionRoutes(Catalog catalog) {
 
   private void list(Exchange exchange) throws IOException {
     try (StateHold hold = catalog.hold()) {
-      CatalogHead head = hold.state().head();
-      exchange.sendJson(
-          new Versions(
-              head.getKeepVersions(),
-              head.getKeepDays(),
-              catalog.current().index(),
-              head.getVersionsList().stream().map(version -> describe(version, head)).toList()));
+      exchange.sendJson(describe(hold.state().head()));
     }
+  }
+
+  private Versions describe(CatalogHead head) {
+    return new Versions(
+        head.getKeepVersions(),
+        head.getKeepDays(),
+        catalog.current().index(),
+        head.getVersionsList().stream().map(version -> describe(version, head)).toList());
   }
 
   private static Version describe(VersionRecord version, CatalogHead head) {
@@ -56,32 +60,61 @@ public record VersionRoutes(Catalog catalog) {
   }
 
   private void keep(Exchange exchange) throws IOException {
-    Optional<Long> days = exchange.number("days", 0, MOST_DAYS);
-    long count =
-        exchange
-            .number("count", 1, MOST_KEPT)
-            .or(() -> days.map(_ -> (long) catalog.current().head().getKeepVersions()))
-            .orElseThrow(() -> Exchange.missing("count or days"));
-    change(
-        exchange,
-        Command.newBuilder().setKeepVersions((int) count).setKeepDays(days.orElse(0L).intValue()));
+    if (exchange.parameter("count").isEmpty() && exchange.parameter("days").isEmpty()) {
+      throw Exchange.missing("count or days");
+    }
+    change(exchange, RetainVersions::newBuilder);
   }
 
   private void pin(Exchange exchange) throws IOException {
-    var request = PinVersion.newBuilder().setName(exchange.required("name"));
-    try (StateHold newest = catalog.hold()) {
-      request.setVersion(
-          exchange.number("version", 0, Long.MAX_VALUE).orElse(newest.state().version()));
+    String name = exchange.required("name");
+    Optional<Long> version = exchange.number("version", 0, Long.MAX_VALUE);
+    change(
+        exchange,
+        () -> {
+          var change = RetainVersions.newBuilder();
+          change.getPinBuilder().setName(name).setVersion(version.orElseGet(this::newest));
+          exchange.parameter("unpin").ifPresent(change::setUnpin);
+          return change;
+        });
+  }
+
+  private long newest() {
+    try (StateHold hold = catalog.hold()) {
+      return hold.state().version();
     }
-    change(exchange, Command.newBuilder().setPinVersion(request));
   }
 
   private void unpin(Exchange exchange) throws IOException {
-    change(exchange, Command.newBuilder().setUnpinVersion(exchange.required("name")));
+    String name = exchange.required("name");
+    change(exchange, () -> RetainVersions.newBuilder().setUnpin(name));
   }
 
-  private void change(Exchange exchange, Command.Builder command) throws IOException {
-    AdminChanges.submit(catalog, exchange, command);
-    list(exchange);
+  /** Any of the calls may also set the rule, in the same step. */
+  private void change(Exchange exchange, Supplier<RetainVersions.Builder> pins) throws IOException {
+    Optional<Long> count = exchange.number("count", 1, MOST_KEPT);
+    Optional<Long> days = exchange.number("days", 0, MOST_DAYS);
+    new ChangeCalls(catalog)
+        .submit(
+            exchange,
+            () -> {
+              RetainVersions.Builder change = pins.get();
+              if (count.isPresent() || days.isPresent()) {
+                int before = catalog.current().head().getKeepVersions();
+                change.setKeepVersions(count.map(Long::intValue).orElse(before));
+                change.setKeepDays(days.orElse(0L).intValue());
+              }
+              return Command.newBuilder().setRetainVersions(change);
+            });
+    exchange.sendJson(describe(shownOrCurrent()));
+  }
+
+  /** The change is made, so a node that has since lost its voters still has to say so. */
+  private CatalogHead shownOrCurrent() {
+    try (StateHold hold = catalog.hold()) {
+      return hold.state().head();
+    } catch (SeqshardException _) {
+      return catalog.current().head();
+    }
   }
 }

@@ -32,7 +32,9 @@ final class PurgeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Call call =
-        (verify ? Call.get("/v1/purge") : Call.post("/v1/purge").with("end_pins", endPins))
+        (verify
+                ? Call.get("/v1/purge")
+                : Call.post("/v1/purge").with("end_pins", endPins).with("spare_later", true))
             .with("wait", waitSeconds);
     PurgeReport report;
     try (Client client = connection.open()) {
@@ -49,7 +51,11 @@ final class PurgeCommand implements Callable<Integer> {
           ErrorCode.UNAVAILABLE,
           String.join("\n", report.problems()) + "\nRun \"seqshard purge\" to finish the job.");
     }
-    System.out.println("No node has any sequence or region of a removed sample.");
+    System.out.println(
+        verify
+            ? "No node has any sequence or region of a removed sample."
+            : "No node has any sequence or region of a sample that was removed before this purge"
+                + " began.");
     System.out.println("version " + report.version());
     return ExitCode.OK;
   }

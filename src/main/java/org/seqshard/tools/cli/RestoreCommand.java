@@ -29,7 +29,7 @@ final class RestoreCommand implements Callable<Integer> {
         Client client = connection.open()) {
       ByteSource backup = folder.stream();
       var call = new Call("POST", "/v1/restore", BodyPublishers.ofInputStream(() -> open(backup)));
-      System.out.println("version " + client.send(call).json(Restored.class).version());
+      System.out.println("version " + client.administer(call, Restored.class).version());
     }
     return ExitCode.OK;
   }

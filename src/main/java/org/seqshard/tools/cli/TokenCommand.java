@@ -3,7 +3,9 @@ package org.seqshard.tools.cli;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
-import org.seqshard.server.routes.UserRoutes.Granted;
+import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.server.routes.UserRoutes.User;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -24,14 +26,17 @@ final class TokenCommand {
           boolean replace,
       @Mixin Connection connection)
       throws IOException {
-    Call call =
-        Call.post("/v1/users")
-            .with("name", user)
-            .with("role", admin ? "admin" : "reader")
-            .with("replace", replace);
+    String token = Tokens.generate();
     try (Client client = connection.open()) {
-      System.out.println(client.administer(call, Granted.class).token());
+      client.grant(user, admin, replace, token);
+    } catch (SeqshardException e) {
+      if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+        System.err.println("Keep this token. If the change was made, it is the one that works.");
+        System.out.println(token);
+      }
+      throw e;
     }
+    System.out.println(token);
   }
 
   @Command(name = "list", description = "List the users.")

@@ -46,18 +46,10 @@ final class VersionsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
-      if (pin != null) {
-        client.administer(
-            Call.post("/v1/pins").with("name", pin).with("version", version), Versions.class);
-      }
-      if (unpin != null) {
-        client.administer(Call.delete("/v1/pins").with("name", unpin), Versions.class);
-      }
-      if (keep != null || days != null) {
-        client.administer(
-            Call.post("/v1/versions/keep").with("count", keep).with("days", days), Versions.class);
-      }
-      Versions retained = client.versions();
+      Versions retained =
+          pin == null && unpin == null && keep == null && days == null
+              ? client.versions()
+              : client.administer(change().with("count", keep).with("days", days), Versions.class);
       System.err.printf(
           "Retained: the newest %d,%s and the pinned ones.%n",
           retained.keep(),
@@ -69,5 +61,15 @@ final class VersionsCommand implements Callable<Integer> {
               .toList());
     }
     return ExitCode.OK;
+  }
+
+  /** One call, so that a mistake in any option leaves all as it was. */
+  private Call change() {
+    if (pin != null) {
+      return Call.post("/v1/pins").with("name", pin).with("version", version).with("unpin", unpin);
+    }
+    return unpin != null
+        ? Call.delete("/v1/pins").with("name", unpin)
+        : Call.post("/v1/versions/keep");
   }
 }

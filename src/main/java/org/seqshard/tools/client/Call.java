@@ -53,6 +53,10 @@ public record Call(String method, String target, BodyPublisher body) {
                         .iterator())));
   }
 
+  boolean isStreamed() {
+    return body.contentLength() < 0;
+  }
+
   boolean isPartOfLoad() {
     return target.startsWith("/v1/uploads/") || target.startsWith("/v1/changes");
   }

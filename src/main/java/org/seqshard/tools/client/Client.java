@@ -11,12 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Greeting;
+import org.seqshard.common.api.NewToken;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.Versions;
 
@@ -63,12 +64,20 @@ public final class Client implements AutoCloseable {
 
   private Client(
       List<URI> nodes, String token, @Nullable Path authority, Duration patience, boolean tunnels) {
+    this(nodes, new Credentials(token, trust(nodes, authority), tunnels), patience);
+  }
+
+  private static SSLContext trust(List<URI> nodes, @Nullable Path authority) {
+    boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
+    return tls ? Trust.in(authority) : Trust.nobody();
+  }
+
+  private Client(List<URI> nodes, Credentials credentials, Duration patience) {
     this.patience = patience;
     this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
     this.nodes = List.copyOf(nodes);
     this.everyNode = this.nodes;
-    boolean tls = nodes.stream().anyMatch(node -> node.getScheme().equals("https"));
-    this.credentials = new Credentials(token, tls ? Trust.in(authority) : Trust.nobody(), tunnels);
+    this.credentials = credentials;
     this.transport = new Transport(credentials);
     this.turn = new AtomicInteger(ThreadLocalRandom.current().nextInt(nodes.size()));
   }
@@ -170,28 +179,12 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Sends a call that is safe to repeat until a node answers it or patience ends. */
+  /** Sends a call that changes nothing until a node answers it or patience ends. */
   public <T> T settle(Call call, Class<T> reply) {
-    return settle(() -> call, reply);
-  }
-
-  /**
-   * Settles a purge, a drain, or a change of users or retained versions. A try that is given up on,
-   * and that a node reads later, undoes nothing newer.
-   */
-  public <T> T administer(Call call, Class<T> reply) {
-    return settle(() -> call.with("since_index", versions().index()), reply);
-  }
-
-  public Versions versions() {
-    return send(Call.get("/v1/versions")).json(Versions.class);
-  }
-
-  private <T> T settle(Supplier<Call> call, Class<T> reply) {
     var retries = retries();
     while (true) {
       try {
-        return send(call.get()).json(reply);
+        return send(call).json(reply);
       } catch (Transport.NotSent noNodeRuns) {
         throw noNodeRuns;
       } catch (SeqshardException e) {
@@ -200,38 +193,43 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** Makes the change, or finds that it was made. Throws OUTCOME_UNKNOWN if neither is certain. */
+  /** Makes a change of any kind, once. Throws OUTCOME_UNKNOWN if it may have been made. */
+  public <T> T administer(Call call, Class<T> reply) {
+    return new ChangeTries(transport, nodes, retries(), call).run(turn.getAndIncrement(), reply);
+  }
+
   public Outcome commit(Change change) {
-    Call call = Call.post("/v1/changes", change);
-    var retries = retries();
-    boolean inDoubt = false;
-    int unreached = 0;
-    long firstSince = Long.MAX_VALUE;
-    for (int at = turn.getAndIncrement(); ; at++) {
-      URI node = nodes.get(Math.floorMod(at, nodes.size()));
-      boolean sent = false;
-      try {
-        // If this try is given up on and a node reads it later, it must not undo newer changes.
-        long since = newestVersion(node);
-        firstSince = Math.min(firstSince, since);
-        sent = true;
-        Outcome outcome = send(node, call.with("since", since)).json(Outcome.class);
-        // The earlier commit that a node finds may be a try of this very call.
-        return new Outcome(outcome.version(), outcome.changed() || outcome.version() > firstSince);
-      } catch (Transport.NotSent e) {
-        if (++unreached % nodes.size() == 0) {
-          retries.pauseOrThrow(inDoubt ? unknown(e) : e);
-        }
-      } catch (SeqshardException e) {
-        inDoubt |=
-            sent && (e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.UNAVAILABLE);
-        retries.pauseOrThrow(inDoubt && e.code().httpStatus() == 503 ? unknown(e) : e);
+    return administer(Call.post("/v1/changes", change), Outcome.class);
+  }
+
+  /** Gives a user this token, which may take the place of this client's own. */
+  public void grant(String user, boolean admin, boolean replace, String token) {
+    Call call =
+        Call.post("/v1/users", NewToken.of(token))
+            .with("name", user)
+            .with("role", admin ? "admin" : "reader")
+            .with("replace", replace);
+    try {
+      var _ = administer(call, Object.class);
+    } catch (SeqshardException e) {
+      if (e.code() != ErrorCode.OUTCOME_UNKNOWN || !accepts(token)) {
+        throw e;
       }
     }
   }
 
-  private long newestVersion(URI node) {
-    return send(node, Call.get("/v1/versions")).json(Versions.class).versions().getLast().version();
+  private boolean accepts(String token) {
+    var other = new Credentials(token, credentials.trust(), credentials.tunnels());
+    try (var client = new Client(nodes, other, patience)) {
+      var _ = client.versions();
+      return true;
+    } catch (SeqshardException _) {
+      return false;
+    }
+  }
+
+  public Versions versions() {
+    return send(Call.get("/v1/versions")).json(Versions.class);
   }
 
   Retries retries() {
@@ -241,15 +239,6 @@ public final class Client implements AutoCloseable {
   static SeqshardException interrupted(@Nullable InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new SeqshardException(ErrorCode.CANCELLED, "The call was interrupted.", cause);
-  }
-
-  static SeqshardException unknown(SeqshardException last) {
-    return new SeqshardException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "The outcome is unknown: the change was made whole or not at all. Running the same command"
-            + " again settles it. The last failure was: "
-            + last.getMessage(),
-        last);
   }
 
   /** A node's reason tells more than another's silence. */

@@ -202,8 +202,7 @@ public final class Loader implements AutoCloseable {
      * @param replace whether stored samples of the same names give way
      */
     public Outcome commit(boolean replace) {
-      boolean triedBefore = false;
-      for (int round = 1; ; triedBefore = true) {
+      for (int round = 1; ; ) {
         try {
           upload();
           var all = samples.stream().map(s -> s.toChange(requireNonNull(sent.get(s.name()))));
@@ -212,10 +211,7 @@ public final class Loader implements AutoCloseable {
           return outcome;
         } catch (SeqshardException e) {
           if (e.code() != ErrorCode.UPLOAD_LOST || round == ROUNDS) {
-            // A commit of an earlier round may have been made before its node died.
-            throw triedBefore && e.code().httpStatus() == 503
-                ? Client.unknown(e)
-                : abandonIfRefused(e);
+            throw abandonIfRefused(e);
           }
           List<String> lost =
               forget(

@@ -1,5 +1,6 @@
 package org.seqshard.tools.client;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -19,23 +20,43 @@ final class Retries {
           ErrorCode.DEADLINE_EXCEEDED);
   private static final long LONGEST_PAUSE_MILLIS = 2000;
 
-  private final Duration patience;
+  /** One try uses up no more of the patience than this part, however long it was at work. */
+  private static final int FEWEST_TRIES = 4;
+
+  private static final int MOST_FRESH_STARTS = 10;
+
+  private final long patienceNanos;
+  private final Ticker clock;
   private int failures;
-  private long firstFailureNanos;
+  private int freshStarts;
+  private long lastFailureNanos;
+  private long waitedNanos;
 
   Retries(Duration patience) {
-    this.patience = patience;
+    this(patience, Ticker.systemTicker());
+  }
+
+  Retries(Duration patience, Ticker clock) {
+    this.patienceNanos = patience.toNanos();
+    this.clock = clock;
   }
 
   /** Pauses before the next try, or throws the failure if another try is of no use. */
   void pauseOrThrow(SeqshardException failure) {
-    long now = System.nanoTime();
-    // A busy node is working through its queue, which takes as long as it takes.
-    if (failures++ == 0 || failure.code() == ErrorCode.OVERLOADED) {
-      firstFailureNanos = now;
+    long now = clock.read();
+    long took = now - lastFailureNanos;
+    lastFailureNanos = now;
+    // A busy node is working through its queue, which takes as long as it takes. A try that
+    // outlasted the patience was at work, so its failure is a new fault.
+    if (failures++ == 0
+        || failure.code() == ErrorCode.OVERLOADED
+        || (took > patienceNanos && ++freshStarts <= MOST_FRESH_STARTS)) {
+      waitedNanos = 0;
+    } else {
+      waitedNanos += Math.min(took, patienceNanos / FEWEST_TRIES);
     }
     if (!PASSING.contains(failure.code())
-        || now - firstFailureNanos >= patience.toNanos()
+        || waitedNanos >= patienceNanos
         || Thread.currentThread().isInterrupted()) {
       throw failure;
     }

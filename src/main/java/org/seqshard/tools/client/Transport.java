@@ -85,7 +85,12 @@ final class Transport implements AutoCloseable {
         throw e;
       }
       // The node may have restarted.
-      return send(node, call, greet(node, patience).bearer(), patience);
+      Ticket fresh = greet(node, patience);
+      if (call.isStreamed()) {
+        // The first try has read from the stream, which only the caller can start again.
+        throw new NotSent(node + " has restarted.", e);
+      }
+      return send(node, call, fresh.bearer(), patience);
     }
   }
 
@@ -131,7 +136,7 @@ final class Transport implements AutoCloseable {
 
   private HttpResponse<InputStream> awaitHeaders(
       URI node, Call call, @Nullable String bearer, Duration patience) {
-    if (call.body().contentLength() < 0) {
+    if (call.isStreamed()) {
       uploaded = true;
     }
     // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
@@ -187,7 +192,7 @@ final class Transport implements AutoCloseable {
     ErrorCode code =
         Enums.getIfPresent(ErrorCode.class, String.valueOf(details.remove("code")))
             .or(ErrorCode.INTERNAL);
-    return new SeqshardException(code, String.valueOf(details.remove("message")), details, null);
+    return new Refusal(code, String.valueOf(details.remove("message")), details);
   }
 
   @Override
@@ -202,6 +207,15 @@ final class Transport implements AutoCloseable {
 
     Silent(URI node, Throwable cause) {
       super(ErrorCode.UNAVAILABLE, "Lost contact with " + node + ", which has gone silent.", cause);
+    }
+  }
+
+  /** A node's own word on why it did not do as asked. */
+  static final class Refusal extends SeqshardException {
+    private static final long serialVersionUID = 1;
+
+    Refusal(ErrorCode code, String message, Map<String, ?> details) {
+      super(code, message, details, null);
     }
   }
 

@@ -2,6 +2,7 @@ package org.seqshard.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -42,7 +43,7 @@ class ClientTest {
   }
 
   @Test
-  void eachTryOfAnAdminsChangeNamesTheNewestIndex() throws IOException {
+  void tryAfterALostReplyNamesTheSameIdAndIndex() throws IOException {
     HttpServer node = server();
     var index = new AtomicInteger();
     List<String> tries = new CopyOnWriteArrayList<>();
@@ -68,7 +69,8 @@ class ClientTest {
       node.stop(0);
     }
 
-    assertEquals(List.of("since_index=1", "since_index=2"), tries);
+    assertEquals(List.of(tries.getFirst(), tries.getFirst()), tries);
+    assertTrue(tries.getFirst().matches("change_id=.+&since_index=1"), tries::toString);
   }
 
   private static HttpServer server() throws IOException {

@@ -226,12 +226,16 @@ class LoaderTest {
   }
 
   @Test
-  void batchCountsAsLoadedBeforeOnlyIfItsVersionIsOlderThanTheCall() {
-    commitFaults.add(exchange -> reply(exchange, 200, new Outcome(7, false)));
-    commitFaults.add(exchange -> reply(exchange, 200, new Outcome(6, false)));
+  void refusalAfterALostReplyCountsOnlyIfTheIdIsVoid() {
+    var voided = Map.of("code", ErrorCode.CONFLICT, "message", "No.", Outcome.VOID, true);
+    commitFaults.addAll(List.of(HANG_UP, refusal(ErrorCode.CONFLICT)));
+    commitFaults.addAll(List.of(HANG_UP, reply -> reply(reply, 409, Map.of("error", voided))));
 
-    assertEquals(new Outcome(7, true), load("a"));
-    assertEquals(new Outcome(6, false), load("a"));
+    var unsettled = assertThrows(SeqshardException.class, () -> load("a"));
+    var settled = assertThrows(SeqshardException.class, () -> load("a"));
+
+    assertEquals(ErrorCode.OUTCOME_UNKNOWN, unsettled.code());
+    assertEquals(ErrorCode.CONFLICT, settled.code());
   }
 
   @Test

@@ -170,14 +170,19 @@ public final class SeatFolders {
     }
   }
 
-  /** Of an entry that has records of samples. */
+  /** Of an entry that has records of samples, or hashes of their names. */
   private static OptionalLong versionBuiltOn(LogEntryProto entry) {
     Command command =
         entry.hasStateMachineLogEntry()
             ? LedgerMachine.command(entry)
             : Command.getDefaultInstance();
-    return command.hasRestoreVersion() || command.getCommitVersion().getStartedCount() > 0
-        ? OptionalLong.of(command.getCommitVersion().getParentVersion())
+    return command.hasRestoreVersion()
+            || command.getCommitVersion().getStartedCount() > 0
+            || command.getTicketsList().stream().anyMatch(ticket -> ticket.getNamesCount() > 0)
+        ? OptionalLong.of(
+            command.hasConfirmChange()
+                ? command.getConfirmChange().getParentVersion()
+                : command.getCommitVersion().getParentVersion())
         : OptionalLong.empty();
   }
 

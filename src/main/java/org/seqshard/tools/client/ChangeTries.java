@@ -1,0 +1,94 @@
+package org.seqshard.tools.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.Versions;
+
+/**
+ * The tries at one change, of whatever kind, on one node after another. They share an id and the
+ * index that was seen before the first, so the change is made once and undoes nothing newer. Only
+ * when a node says that the id is void does the next try get new ones.
+ */
+final class ChangeTries {
+  private final Transport transport;
+  private final List<URI> nodes;
+  private final Retries retries;
+  private final Call change;
+  private @Nullable Call named;
+
+  /** Whether a try with the present id may have been made, or may yet be. */
+  private boolean inDoubt;
+
+  ChangeTries(Transport transport, List<URI> nodes, Retries retries, Call change) {
+    this.transport = transport;
+    this.nodes = nodes;
+    this.retries = retries;
+    this.change = change;
+  }
+
+  /** After any failure but OUTCOME_UNKNOWN, nothing was changed and nothing will be. */
+  <T> T run(int firstNode, Class<T> reply) {
+    int unreached = 0;
+    for (int tried = 0; ; tried++) {
+      try {
+        return tryAt(nodes.get(Math.floorMod(firstNode + tried, nodes.size())), tried, reply);
+      } catch (Transport.NotSent e) {
+        if (++unreached == tried + 1 && unreached == nodes.size() && !change.isPartOfLoad()) {
+          throw e;
+        }
+        if (unreached % nodes.size() == 0) {
+          pauseOrThrow(e);
+        }
+      } catch (SeqshardException e) {
+        pauseOrThrow(e);
+      }
+    }
+  }
+
+  private <T> T tryAt(URI node, int tried, Class<T> reply) {
+    Duration patience = nodes.size() == 1 ? SilenceWatch.LONGEST : SilenceWatch.LONG;
+    if (named == null) {
+      Duration look = tried == 0 && nodes.size() > 1 ? SilenceWatch.SHORT : patience;
+      long index =
+          transport.send(node, Call.get("/v1/versions"), look).json(Versions.class).index();
+      named = change.with("change_id", UUID.randomUUID()).with("since_index", index);
+    }
+    try {
+      return transport.send(node, named, patience).json(reply);
+    } catch (Transport.NotSent e) {
+      throw e;
+    } catch (Transport.Refusal e) {
+      inDoubt |= e.code() == ErrorCode.OUTCOME_UNKNOWN;
+      if (e.details().containsKey(Outcome.VOID)) {
+        named = null;
+        inDoubt = false;
+      }
+      throw e;
+    } catch (SeqshardException e) {
+      // Any other failure is that of a body which could not be read, and so did not arrive.
+      inDoubt |= e.code().httpStatus() >= 500;
+      throw e;
+    }
+  }
+
+  private void pauseOrThrow(SeqshardException failure) {
+    try {
+      retries.pauseOrThrow(failure);
+    } catch (SeqshardException last) {
+      throw !inDoubt
+          ? last
+          : new SeqshardException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "The outcome is unknown: the change was made whole or not at all. Running the same"
+                  + " command again settles it. The last failure was: "
+                  + last.getMessage(),
+              last);
+    }
+  }
+}
