@@ -104,12 +104,23 @@ public final class FastaReader {
           break;
         } else if (other == ' ' || other == '\t') {
           lines.position++;
-        } else {
+        } else if (!atLineStart || !skipByteOrderMark()) {
           throw notALetter(other & 0xff);
         }
       }
     }
     return length;
+  }
+
+  /** Files joined by cat have one at the start of each. */
+  private boolean skipByteOrderMark() throws IOException {
+    for (int mark : new int[] {0xef, 0xbb, 0xbf}) {
+      if (!lines.fill() || lines.buffer[lines.position] != (byte) mark) {
+        return false;
+      }
+      lines.position++;
+    }
+    return true;
   }
 
   public static boolean isLetter(byte any) {

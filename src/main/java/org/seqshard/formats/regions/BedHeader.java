@@ -1,27 +1,46 @@
 package org.seqshard.formats.regions;
 
-import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.seqshard.formats.text.Refusal;
 
-/** The lines above a BED file's rows, which may show that it is some other table. */
+/** What a file's name and the lines above its rows say, which may be that it is no plain BED. */
 final class BedHeader {
   private static final Pattern TRACK_LINE =
       Pattern.compile(
           "track(\\s*+$|\\s++\\w++\\s*+=)|browser\\s++(position|hide|dense|pack|squish|full|pix)\\b");
-  private static final Pattern COLUMN_NAMES =
-      Pattern.compile("(?i)\\S++\\s++\\S{0,20}(start|begin|from)\\S*+\\s++\\S{0,20}(end|stop|to)");
+  private static final Pattern START = column("start|beg", "from|left", "From");
+  private static final Pattern END = column("end|stop", "to|right", "To");
+
+  /** What R, pandas, Polars and Excel call columns that have no name. */
+  private static final Pattern UNNAMED =
+      Pattern.compile("(?i)(?:[vxc]|col|column|field|var|unnamed:)[ _.]?\\d{1,2}");
 
   /** Columns of MACS, GenomicRanges, MAF and ANNOVAR tables, which all count from 1. */
   private static final Pattern ONE_BASED =
       Pattern.compile("abs_summit|seqnames|start_position|ref alt|.*(?:1|one).?based.*");
 
+  private static final Pattern GRAPH = Pattern.compile("(?i)bed.?graph|\\bbdg\\b");
+  private static final Pattern VALUE = Pattern.compile(".*(value|cov|depth|signal|count).*");
+  private static final Pattern BED_FILE = Pattern.compile("(?i)\\.bed(\\.[^/]*+)?$");
   private static final Map<String, Integer> PLACES = Map.of("name", 3, "score", 4, "strand", 5);
 
-  private BedHeader() {}
+  private final boolean namedBed;
+  private boolean mentionsGraph;
+  private List<String> names = List.of();
+
+  BedHeader(String fileName) {
+    namedBed = BED_FILE.matcher(fileName).find();
+    mentionsGraph = GRAPH.matcher(fileName.substring(fileName.lastIndexOf('/') + 1)).find();
+  }
+
+  private static Pattern column(String parts, String words, String camelCase) {
+    return Pattern.compile(
+        "(?i)%s|(?<![a-z])(?:%s)(?![a-z])|(?-i:%s)$".formatted(parts, words, camelCase));
+  }
 
   /** A contig may be called "track", so the word alone does not decide. */
   static boolean isTrackLine(String line) {
@@ -30,18 +49,53 @@ final class BedHeader {
   }
 
   static boolean namesColumns(String line) {
-    return COLUMN_NAMES.matcher(line).lookingAt();
+    List<String> cells = cells(line);
+    return cells.size() >= 3
+        && !Cells.hasPositions(cells)
+        && ((START.matcher(cells.get(1)).find() && END.matcher(cells.get(2)).find())
+            || cells.subList(1, 3).stream().allMatch(UNNAMED.asMatchPredicate()));
   }
 
-  static void requireBed(String header, List<String> firstRow) {
-    List<String> names =
-        Splitter.onPattern(header.contains("\t") ? "\t" : " ")
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToList(header.toLowerCase(Locale.ROOT).replace("\"", ""));
+  private static List<String> cells(String line) {
+    List<String> tabbed = Cells.TABS.omitEmptyStrings().limit(100).splitToList(line);
+    return tabbed.size() >= 3
+        ? tabbed
+        : Cells.atBlanks(line.substring(0, Math.min(line.length(), 5_000)));
+  }
+
+  /** Takes a comment, a track line or a line of column names. */
+  void note(String line) {
+    mentionsGraph |= line.startsWith("#") && GRAPH.matcher(line).find();
+    String uncommented = line.replaceFirst("^#\\s*", "");
+    if (namesColumns(uncommented)) {
+      names = cells(uncommented.toLowerCase(Locale.ROOT));
+    }
+  }
+
+  boolean isNamedBed() {
+    return namedBed;
+  }
+
+  /** Whether whole numbers in a fourth and last column can only be names. */
+  boolean rulesOutGraph() {
+    String fourth = names.size() > 3 ? names.get(3) : "";
+    return fourth.matches("name|id")
+        || (namedBed && !mentionsGraph && !VALUE.matcher(fourth).matches());
+  }
+
+  void requireBed(List<List<String>> firstRows, Predicate<String> isContig) {
+    if (names.isEmpty()) {
+      return;
+    }
+    if (firstRows.stream().allMatch(row -> followsRowName(row, isContig))) {
+      throw new Refusal(
+          "the rows have a cell more than the header, so the first may be a row's name or number."
+              + " Save the table without them, as row.names=FALSE does in R and index=False in"
+              + " pandas. If it is the contig, give the track the option format=bed.");
+    }
     if (names.stream().anyMatch(ONE_BASED.asMatchPredicate())
         || (names.size() > 4 && ONE_BASED.matcher(names.get(3) + " " + names.get(4)).matches())
-        || countsBothEnds(names, firstRow)) {
+        || countsBothEnds(firstRows.getFirst())) {
       throw new Refusal(
           "the header shows a table that counts from 1, but BED counts from 0. Subtract 1 from"
               + " each start if that is not done, and then give the track the option format=bed.");
@@ -56,7 +110,15 @@ final class BedHeader {
     }
   }
 
-  private static boolean countsBothEnds(List<String> names, List<String> row) {
+  private boolean followsRowName(List<String> row, Predicate<String> isContig) {
+    return row.size() > names.size()
+        && isContig.test(row.get(1))
+        && Fields.isDigits(row.get(2))
+        && Fields.isDigits(row.get(3))
+        && Fields.position("start", row.get(2)) <= Fields.position("end", row.get(3));
+  }
+
+  private boolean countsBothEnds(List<String> row) {
     int column = Math.max(names.indexOf("length"), names.indexOf("width"));
     return column > 2
         && column < row.size()

@@ -16,31 +16,33 @@ final class BedRows implements RowParser {
       List.of("signalValue", "pValue", "qValue", "peak");
   private static final List<String> BED12_COLUMNS =
       List.of("thickStart", "thickEnd", "itemRgb", "blockCount", "blockSizes", "blockStarts");
+  private static final Pattern NO_VALUE = Pattern.compile("(?i)\\.|na|nan|-?inf");
   private static final Pattern BLOCKS = Pattern.compile("[0-9,]++");
   private static final Pattern OTHER_STRANDS =
       Pattern.compile(
           "(?i)[-+]?1|[fr\u2212\u2013]|plus|minus|fwd|rev|forward|reverse|(anti)?sense");
 
   private final RegionFormat format;
-  private final BedSeparator separator;
+  private final BedLayout layout;
   private final int ownColumns;
   private final List<String> laterNames;
   private final boolean stranded;
   private final int width;
   private final boolean peaks;
+  private boolean mayBeGraph;
   private int leastWidth;
   private int mostWidth = Integer.MAX_VALUE;
 
   /**
    * Learns the file's layout from its first rows.
    *
-   * @param guessed whether the user named no format
+   * @param header null if anything has named the format
    */
-  BedRows(RegionFormat format, boolean guessed, @Nullable String header, List<String> firstRows) {
+  BedRows(RegionFormat format, BedLayout layout, @Nullable BedHeader header) {
     this.format = format;
-    this.separator = BedSeparator.of(firstRows);
+    this.layout = layout;
     this.ownColumns = format.bedColumns();
-    List<List<String>> rows = firstRows.stream().map(separator::split).toList();
+    List<List<String>> rows = layout.firstRows();
     this.width = rows.getFirst().size();
     this.peaks = isPeak(rows.getFirst());
     this.laterNames =
@@ -56,26 +58,30 @@ final class BedRows implements RowParser {
                 || sixth.contains("-")
                 || sixth.stream()
                     .allMatch(cell -> isStrand(cell) || OTHER_STRANDS.matcher(cell).matches()));
-    if (guessed && format == RegionFormat.BED) {
-      if (header != null) {
-        BedHeader.requireBed(header, rows.getFirst());
+    if (header != null
+        && rows.stream().allMatch(BedRows::hasValue)
+        && rows.stream().anyMatch(row -> Fields.number(row.get(3)) != null)) {
+      mayBeGraph = true;
+      if (!header.rulesOutGraph()) {
+        throw undeclaredGraph();
       }
-      refuseUndeclaredGraph(rows);
     }
   }
 
-  private static void refuseUndeclaredGraph(List<List<String>> rows) {
-    if (rows.stream().allMatch(row -> row.size() == 4 && Fields.number(row.get(3)) != null)
-        && !rows.stream().allMatch(row -> Fields.isDigits(row.get(3)))) {
-      throw new Refusal(
-          "column 4 holds numbers, which may be names or values. Give the track the option"
-              + " format=bed or format=bedGraph.");
-    }
+  private static boolean hasValue(List<String> row) {
+    return Cells.filled(row) == 4
+        && (Fields.number(row.get(3)) != null || NO_VALUE.matcher(row.get(3)).matches());
+  }
+
+  private static Refusal undeclaredGraph() {
+    return new Refusal(
+        "column 4 holds numbers, which may be names or values. Give the track the option"
+            + " format=bed or format=bedGraph.");
   }
 
   @Override
   public Row parse(String line) {
-    List<String> cells = separator.split(line);
+    List<String> cells = layout.cells(line);
     if (cells.size() < 3) {
       throw new Refusal(
           "a BED row needs a contig, a start and an end between tabs or spaces, but this is %s."
@@ -84,6 +90,10 @@ final class BedRows implements RowParser {
     long start = Fields.signedPosition("start", cells.get(1));
     long end = Fields.signedPosition("end", cells.get(2));
     requireWidth(cells);
+    mayBeGraph = mayBeGraph && hasValue(cells);
+    if (mayBeGraph && !Fields.isDigits(cells.get(3)) && Fields.number(cells.get(3)) != null) {
+      throw undeclaredGraph();
+    }
     Map<String, String> attributes = new LinkedHashMap<>();
     boolean graph = format == RegionFormat.BED_GRAPH;
     int scoreColumn = graph ? 3 : 4;
@@ -109,16 +119,17 @@ final class BedRows implements RowParser {
     return new Row(cells.get(0), start, end, Strand.of(strand), name, score, null, attributes);
   }
 
+  @Override
+  public String plain(String line) {
+    return String.join("\t", layout.cells(line));
+  }
+
   /**
    * Another width means a cut row, or two rows on a line. Stray tabs at the end do not count, nor
    * do the further numbers that some tools give to some peaks.
    */
   private void requireWidth(List<String> cells) {
-    int filled = cells.size();
-    while (cells.get(filled - 1).isEmpty()) {
-      filled--;
-    }
-    leastWidth = Math.max(leastWidth, filled);
+    leastWidth = Math.max(leastWidth, Cells.filled(cells));
     mostWidth = Math.min(mostWidth, cells.size());
     if (leastWidth > mostWidth && !(peaks && isPeak(cells))) {
       throw new Refusal(

@@ -1,65 +1,62 @@
 package org.seqshard.formats.regions;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** What parts the columns of a BED file. One row seldom shows it, so the first rows decide. */
+/** What parts the columns of a BED file after the third. Up to there, any blanks do. */
 enum BedSeparator {
   /** A cell may be empty, or hold spaces. */
-  TAB(Splitter.on('\t').trimResults()),
+  TAB(Cells.TABS),
   /** Tabs line the columns up. A cell may hold spaces. */
-  TABS(Splitter.on('\t').trimResults().omitEmptyStrings()),
-  BLANKS(Splitter.on(CharMatcher.anyOf(" \t")).omitEmptyStrings());
+  TABS(Cells.TABS.omitEmptyStrings()),
+  BLANKS(null);
 
-  private final Splitter splitter;
+  private static final Pattern PLACE =
+      Pattern.compile("[^ \t]++[ \t]++[^ \t]++[ \t]++[^ \t]++ *+\t?");
 
-  BedSeparator(Splitter splitter) {
+  private final @Nullable Splitter splitter;
+
+  BedSeparator(@Nullable Splitter splitter) {
     this.splitter = splitter;
   }
 
-  static BedSeparator of(List<String> rows) {
-    if (rows.stream().anyMatch(row -> !TABS.placesPositions(row) && BLANKS.placesPositions(row))) {
-      return BLANKS;
+  /** A row typed with spaces alone is cut at them, if it would be narrower than the file. */
+  List<String> split(String row, int width) {
+    if (splitter == null) {
+      return Cells.atBlanks(row);
     }
-    if (rows.stream().anyMatch(row -> !TAB.placesPositions(row) && TABS.placesPositions(row))) {
-      return TABS;
-    }
-    // Dropping empty cells shifts columns, which only a strand that then falls into place excuses.
-    return TABS.placesStrands(rows) && !TAB.placesStrands(rows) ? TABS : TAB;
-  }
-
-  /** A row whose positions this separator does not find is cut at any blanks. */
-  List<String> split(String row) {
-    List<String> cells = cells(row);
-    return hasPositions(cells) ? cells : BLANKS.cells(row);
-  }
-
-  private List<String> cells(String row) {
     List<String> cells = Fields.split(splitter, row, "columns");
+    if (!startsWithPlace(cells)) {
+      Matcher place = PLACE.matcher(row);
+      if (!place.lookingAt() || place.end() == row.length()) {
+        return Cells.atBlanks(row);
+      }
+      cells = new ArrayList<>(Cells.atBlanks(place.group()));
+      cells.addAll(Fields.split(splitter, row.substring(place.end()), "columns"));
+      if (cells.size() < width && row.indexOf('\t', place.end()) < 0) {
+        return Cells.atBlanks(row);
+      }
+    }
     if (row.indexOf('"') >= 0) {
-      cells.replaceAll(BedSeparator::unquoted);
+      cells.replaceAll(Cells::unquoted);
     }
     return cells;
   }
 
-  private boolean placesPositions(String row) {
-    return hasPositions(cells(row));
+  /** Whether this is what parts the row's contig, start and end. */
+  boolean places(String row) {
+    return startsWithPlace(
+        splitter == null ? Cells.atBlanks(row) : splitter.limit(4).splitToList(row));
   }
 
-  private boolean placesStrands(List<String> rows) {
-    return rows.stream()
-        .map(this::cells)
-        .allMatch(cells -> cells.size() > 5 && Fields.STRANDS.contains(cells.get(5)));
-  }
-
-  private static boolean hasPositions(List<String> cells) {
-    return cells.size() >= 3 && Fields.isDigits(cells.get(1)) && Fields.isDigits(cells.get(2));
-  }
-
-  /** R quotes its text columns unless told not to. */
-  private static String unquoted(String cell) {
-    boolean quoted = cell.length() > 1 && cell.startsWith("\"") && cell.endsWith("\"");
-    return quoted ? cell.substring(1, cell.length() - 1) : cell;
+  private static boolean startsWithPlace(List<String> cells) {
+    return cells.size() >= 3
+        && cells.getFirst().indexOf(' ') < 0
+        && Fields.isDigits(cells.get(1))
+        && Fields.isDigits(cells.get(2));
   }
 }

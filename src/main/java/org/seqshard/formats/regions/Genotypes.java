@@ -11,7 +11,6 @@ import org.seqshard.formats.text.Refusal;
 
 /** Finds a sample's own calls among the genotype columns of a VCF file. */
 final class Genotypes {
-  private static final Splitter TABS = Splitter.on('\t').trimResults();
   private static final Splitter COLONS = Splitter.on(':');
   private static final Splitter ALLELES = Splitter.onPattern("[/|]").omitEmptyStrings();
   private static final int FIRST_SAMPLE = 9;
@@ -37,7 +36,7 @@ final class Genotypes {
       throw new Refusal("a second header names other columns. Merge VCF files with bcftools.");
     }
     header = line;
-    Iterable<String> names = Iterables.skip(TABS.split(line.stripTrailing()), FIRST_SAMPLE);
+    Iterable<String> names = Iterables.skip(Cells.TABS.split(line.stripTrailing()), FIRST_SAMPLE);
     columns = Iterables.size(names);
     if (RegionOptions.ALL_SITES.equals(wanted) || (wanted == null && columns == 0)) {
       return;
@@ -54,6 +53,11 @@ final class Genotypes {
                       Refusal.quote(name),
                       Suggestion.didYouMean(name, some))
               + ADVICE);
+    }
+    if (Iterables.frequency(names, name) > 1) {
+      throw new Refusal(
+          "several genotype columns are named %s. Rename or delete all but one."
+              .formatted(Refusal.quote(name)));
     }
   }
 
@@ -74,7 +78,7 @@ final class Genotypes {
       throw new Refusal(
           "the record has %d genotype columns, but the header has %d.".formatted(found, columns));
     }
-    return Iterables.get(TABS.split(cells), place);
+    return Iterables.get(Cells.TABS.split(cells), place);
   }
 
   /** A cell's value of one FORMAT key; null if the record has no such key. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.seqshard.formats.text.Refusal;
 
 /** The kinds of region file. */
 public enum RegionFormat {
@@ -62,7 +63,7 @@ public enum RegionFormat {
   }
 
   /** The format of a file that announces none. Its first row outweighs its extension. */
-  static RegionFormat of(String firstRow, String fileName) {
+  static RegionFormat of(String firstRow, String fileName, boolean namedBed) {
     String extension =
         fileName.toLowerCase(Locale.ROOT).replaceFirst("\\.b?gz$", "").replaceFirst("^.*\\.", "");
     RegionFormat named =
@@ -72,7 +73,19 @@ public enum RegionFormat {
           default -> spelled(extension).orElse(BED);
         };
     String[] columns = firstRow.split("\t", 10);
-    if (columns.length >= 3 && Fields.isDigits(columns[1]) && Fields.isDigits(columns[2])) {
+    boolean placed =
+        columns.length >= 3 && Fields.isDigits(columns[1]) && Fields.isDigits(columns[2]);
+    if (named != VCF && VcfRows.isRecord(columns)) {
+      if (!placed) {
+        return VCF;
+      }
+      if (!namedBed) {
+        throw new Refusal(
+            "the row may be BED, or a VCF record whose ID is a number. Give the track the option"
+                + " format=bed or format=vcf.");
+      }
+    }
+    if (placed) {
       return named == GFF3 || named == GTF ? BED : named;
     }
     boolean nineColumns =
@@ -84,7 +97,7 @@ public enum RegionFormat {
       return named;
     }
     String attributes = columns.length > 8 ? columns[8].strip() : "";
-    if (GffRows.hasGff3Syntax(attributes)) {
+    if (GffAttributes.hasGff3Syntax(attributes)) {
       return GFF3;
     }
     return attributes.contains(" ") || named == GTF ? GTF : GFF3;

@@ -45,7 +45,7 @@ final class RegionLines {
     String line = lines.next();
     return line == null
         ? null
-        : (line.startsWith("\ufeff") ? line.substring(1) : line).stripLeading();
+        : Cells.unquotedLine(line.startsWith("\ufeff") ? line.substring(1) : line).stripLeading();
   }
 
   /** The row last taken and some that follow, which are still to be taken. */
@@ -59,7 +59,7 @@ final class RegionLines {
       }
       ahead.add(line);
       chars += line.length() + 1;
-      if (isRow(line)) {
+      if (isRow(line) && !BedHeader.namesColumns(line)) {
         rows.add(line);
       }
     }

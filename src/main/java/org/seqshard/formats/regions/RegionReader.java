@@ -3,6 +3,7 @@ package org.seqshard.formats.regions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
 import org.seqshard.formats.text.Lines;
@@ -13,10 +14,12 @@ public final class RegionReader {
   private final String fileName;
   private final RegionOptions options;
   private final RegionLines lines;
+  private final RowChoice choice;
   private final RowPlacer placer;
   private final VcfRows vcf;
   private final Echo echo;
   private @Nullable RegionFormat format;
+  private final BedHeader header;
   private @Nullable String columnNames;
   private @Nullable RowParser parser;
   private long records;
@@ -25,8 +28,13 @@ public final class RegionReader {
   public interface Echo {
     default void header(String line) {}
 
-    /** The contig is named as the sample names it. */
-    default void row(String contig, String line) {}
+    /**
+     * Hears a row that gave the sample something.
+     *
+     * @param contig as the sample names it
+     * @param wanted whether it has, or for some sample can have, the type that the track takes
+     */
+    default void row(String contig, Supplier<String> line, boolean wanted) {}
   }
 
   private RegionReader(
@@ -39,9 +47,11 @@ public final class RegionReader {
     this.fileName = fileName;
     this.options = options;
     this.lines = new RegionLines(raw);
-    this.placer = new RowPlacer(fileName, options, contigs, regions);
+    this.choice = new RowChoice(options);
+    this.placer = new RowPlacer(fileName, options, contigs, choice, regions);
     this.vcf = new VcfRows(new Genotypes(options.column(), contigs.sample()));
     this.echo = echo;
+    this.header = new BedHeader(fileName);
     this.format = options.format();
   }
 
@@ -77,9 +87,13 @@ public final class RegionReader {
           lines.skipSequences();
         } else if (line.startsWith(">")) {
           throw new Refusal("this looks like FASTA, not a region file.");
-        } else if (!RegionLines.isRow(line) || (records == 0 && BedHeader.namesColumns(line))) {
+        } else if (!RegionLines.isRow(line)) {
           readHeader(line);
-        } else {
+        } else if (records == 0 && BedHeader.namesColumns(line)) {
+          columnNames = line;
+          header.note(line);
+        } else if (!line.equals(columnNames)) {
+          // Files joined by cat repeat their column names.
           readRow(Lines.requireUtf8(line));
         }
       }
@@ -88,30 +102,47 @@ public final class RegionReader {
     }
     placer.finish();
     return new RegionSummary(
-        format == null ? RegionFormat.of("", fileName) : format,
+        format == null ? RegionFormat.of("", fileName, false) : format,
         records,
         placer.regions(),
         placer.skipped());
   }
 
   private void readHeader(String line) {
-    format = format == null ? RegionFormat.declaredBy(line).orElse(null) : format;
-    String uncommented = line.replaceFirst("^#\\s*", "");
-    columnNames = BedHeader.namesColumns(uncommented) ? uncommented : columnNames;
+    RegionFormat.declaredBy(line).ifPresent(this::declare);
+    header.note(line);
     placer.noteDirective(line);
     if (vcf.noteHeader(line)) {
       echo.header(line);
     }
   }
 
+  private void declare(RegionFormat declared) {
+    if (format == null) {
+      format = declared;
+    } else if (options.format() == null && records > 0 && declared != format && !isGff(declared)) {
+      throw new Refusal(
+          "this line starts a %s file, but the rows above were read as %s. Give each its own track."
+              .formatted(declared.spelling(), format.spelling()));
+    }
+  }
+
   private void readRow(String line) throws IOException {
-    RegionFormat kind = format == null ? RegionFormat.of(line, fileName) : format;
+    RegionFormat kind =
+        format == null ? RegionFormat.of(line, fileName, header.isNamedBed()) : format;
     format = kind;
-    parser = parser == null ? parserFor(kind, line) : parser;
-    Row row = parser.parse(line);
+    RowParser rows = parser == null ? parserFor(kind, line) : parser;
+    parser = rows;
+    Row row = rows.parse(line);
     records++;
+    boolean wanted =
+        (row != null && choice.matches(row, kind))
+            || (kind == RegionFormat.VCF && VcfRows.canHave(line, options.type()));
+    if (wanted) {
+      choice.noteWanted();
+    }
     if (row != null) {
-      echo.row(placer.contigOf(row), line);
+      echo.row(placer.contigOf(row), () -> rows.plain(line), wanted);
       placer.place(row, kind, lines.number());
     }
   }
@@ -123,9 +154,15 @@ public final class RegionReader {
     if (options.column() != null && !options.column().equals(RegionOptions.ALL_SITES)) {
       throw new Refusal("the option column is for VCF, but this file is " + kind.spelling() + ".");
     }
-    return isGff(kind)
-        ? line -> GffRows.parse(line, kind)
-        : new BedRows(kind, options.format() == null, columnNames, lines.rowsFrom(firstRow));
+    if (isGff(kind)) {
+      return line -> GffRows.parse(line, kind);
+    }
+    var layout = new BedLayout(lines.rowsFrom(firstRow));
+    if (options.format() != null || kind != RegionFormat.BED) {
+      return new BedRows(kind, layout, null);
+    }
+    header.requireBed(layout.firstRows(), placer::isContig);
+    return new BedRows(kind, layout, header);
   }
 
   static boolean isGff(@Nullable RegionFormat format) {

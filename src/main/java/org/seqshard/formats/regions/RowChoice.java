@@ -1,7 +1,5 @@
 package org.seqshard.formats.regions;
 
-import com.carrotsearch.hppc.LongHashSet;
-import com.google.common.hash.Hashing;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,7 +11,6 @@ import org.seqshard.formats.text.Refusal;
 /** Which rows of one file a track takes, by their types. */
 final class RowChoice {
   private static final int MOST_SUGGESTED_TYPES = 100;
-  private static final int MOST_TRANSCRIPTS = 1 << 18;
 
   /** Ensembl's GFF3 tells apart what its GTF calls genes. */
   private static final Pattern GENE = Pattern.compile("(.*_)?gene");
@@ -22,8 +19,8 @@ final class RowChoice {
 
   private final RegionOptions options;
   private final Set<String> otherTypes = new TreeSet<>();
-  private final LongHashSet transcripts = new LongHashSet();
-  private boolean tookSome;
+  private final SeenNames transcripts = new SeenNames();
+  private boolean hasWanted;
   private boolean leftSome;
 
   RowChoice(RegionOptions options) {
@@ -39,6 +36,11 @@ final class RowChoice {
         || (row.type() != null && GENE.matcher(row.type()).matches());
   }
 
+  /** The file has the type, though perhaps only in another sample's calls. */
+  void noteWanted() {
+    hasWanted = true;
+  }
+
   /** Is asked once about each row. */
   boolean takes(Row row, RegionFormat format) {
     if (!matches(row, format)) {
@@ -48,7 +50,6 @@ final class RowChoice {
       }
       return false;
     }
-    tookSome = true;
     if (options.promoters() != null && row.type() != null && PIECE.matcher(row.type()).matches()) {
       refuseSecondPiece(row);
     }
@@ -63,10 +64,7 @@ final class RowChoice {
             .filter(id -> id != null && !id.isEmpty())
             .findFirst()
             .orElse(null);
-    if (transcript != null
-        && transcripts.size() < MOST_TRANSCRIPTS
-        && !transcripts.add(
-            Hashing.sipHash24().hashUnencodedChars(row.chrom() + "\t" + transcript).asLong())) {
+    if (transcript != null && !transcripts.add(row.chrom() + "\t" + transcript)) {
       throw new Refusal(
           ("%s has several rows of type %s, and each would get a promoter. Use the type of whole"
                   + " genes or transcripts, such as type=transcript or type=mRNA.")
@@ -75,7 +73,7 @@ final class RowChoice {
   }
 
   void requireSome() {
-    if (tookSome || !leftSome) {
+    if (hasWanted || !leftSome) {
       return;
     }
     if (options.type() == null) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -27,6 +28,7 @@ final class RowPlacer {
   private final ContigLengths contigs;
   private final Consumer<Region> out;
   private final RowChoice choice;
+  private final GeneParts genes;
   private final Map<String, Long> declaredEnds = new HashMap<>();
   private final Set<String> circular = new HashSet<>();
   private final Set<String> takenAsLinear = new HashSet<>();
@@ -42,12 +44,18 @@ final class RowPlacer {
    */
   private record Placed(Row row, RegionFormat format, long length, long bound, long line) {}
 
-  RowPlacer(String fileName, RegionOptions options, ContigLengths contigs, Consumer<Region> out) {
+  RowPlacer(
+      String fileName,
+      RegionOptions options,
+      ContigLengths contigs,
+      RowChoice choice,
+      Consumer<Region> out) {
     this.fileName = fileName;
     this.options = options;
     this.contigs = contigs;
     this.out = out;
-    this.choice = new RowChoice(options);
+    this.choice = choice;
+    this.genes = new GeneParts(fileName, circular::contains, this::givePromoter);
   }
 
   void noteDirective(String line) {
@@ -70,6 +78,10 @@ final class RowPlacer {
 
   String contigOf(Row row) {
     return alias(row.chrom());
+  }
+
+  boolean isContig(String name) {
+    return contigs.has(alias(name));
   }
 
   private String alias(String name) {
@@ -124,6 +136,7 @@ final class RowPlacer {
 
   void finish() {
     placeWaitingRows();
+    genes.finish();
     try {
       choice.requireSome();
     } catch (Refusal refusal) {
@@ -166,8 +179,17 @@ final class RowPlacer {
         skipped++;
         return;
       }
-      row = options.promoters().of(row);
+      genes.add(new GeneParts.Part(row, length, wraps, placed.line));
+    } else {
+      give(row, length, wraps);
     }
+  }
+
+  private void givePromoter(GeneParts.Part gene) {
+    give(Objects.requireNonNull(options.promoters()).of(gene.row()), gene.length(), gene.wraps());
+  }
+
+  private void give(Row row, long length, boolean wraps) {
     if (!wraps) {
       give(row, Math.clamp(row.start(), 0, length), Math.clamp(row.end(), 0, length));
       return;

@@ -11,28 +11,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.formats.text.Refusal;
 
 /** Parses VCF records into the stretch of the reference that each one covers. */
 final class VcfRows implements RowParser {
-  private static final Splitter TABS = Splitter.on('\t').trimResults();
-  private static final Splitter COMMAS = Splitter.on(',');
-  private static final Splitter SEMICOLONS = Splitter.on(';').omitEmptyStrings();
+  private static final Splitter COMMAS = Splitter.on(',').trimResults();
+  private static final Splitter SEMICOLONS = Splitter.on(';').trimResults().omitEmptyStrings();
   private static final int FIRST_SAMPLE = 9;
-  private static final String BLOCK = "REF_BLOCK";
   private static final Set<String> POINTS = Set.of("INS", "BND", "TRA", "CTX");
   private static final Set<String> SPANNING = Set.of("DEL", "DUP", "INV", "CNV");
 
   private static final Set<String> COLUMN_KEYS = Set.of("REF", "ALT", "QUAL", "FILTER", "GT");
   private static final Pattern BEFORE_ESCAPES =
       Pattern.compile("##fileformat=VCFv(3|4\\.[012]\\b)");
+  private static final Pattern BEFORE_SPANS = Pattern.compile("##fileformat=VCFv(3|4\\.[0-3]\\b)");
+  private static final Pattern SIGN_AND_POINT = Pattern.compile("^[-+]|\\.0++$");
+  private static final Pattern BASES = Pattern.compile("(?i)[ACGTN]++");
+  private static final Pattern ALT = Pattern.compile("(?i)[ACGTN*.,-]++|.*[<\\[\\]].*");
   private static final Pattern ESCAPE = Pattern.compile("(?i)%(3[ABD]|25|2C|0[9AD])");
 
   private final Genotypes genotypes;
   private boolean escaped = true;
+  private boolean lengthIsSpan;
 
   VcfRows(Genotypes genotypes) {
     this.genotypes = genotypes;
@@ -42,6 +47,7 @@ final class VcfRows implements RowParser {
   boolean noteHeader(String line) {
     if (line.startsWith("##fileformat=VCF")) {
       escaped = !BEFORE_ESCAPES.matcher(line).lookingAt();
+      lengthIsSpan = !BEFORE_SPANS.matcher(line).lookingAt();
     } else if (line.startsWith("#CHROM\tPOS")) {
       genotypes.noteHeader(line);
     } else {
@@ -53,7 +59,7 @@ final class VcfRows implements RowParser {
   @Override
   public @Nullable Row parse(String line) {
     // The samples' columns stay in one piece, since there can be a million.
-    List<String> columns = TABS.limit(FIRST_SAMPLE + 1).splitToList(line.stripTrailing());
+    List<String> columns = Cells.TABS.limit(FIRST_SAMPLE + 1).splitToList(line);
     if (columns.size() < 8) {
       throw new Refusal(
           "a VCF record has at least 8 columns separated by tabs, but this one has %d."
@@ -78,7 +84,6 @@ final class VcfRows implements RowParser {
     long end = position - 1 + ref.length();
     Set<String> types = new LinkedHashSet<>();
     List<String> alleles = Fields.split(COMMAS, columns.get(4), "alleles");
-    List<String> lengths = Fields.split(COMMAS, attributes.getOrDefault("SVLEN", "."), "lengths");
     String keys = columns.size() > FIRST_SAMPLE ? columns.get(FIRST_SAMPLE - 1) : "";
     String cells = columns.size() > FIRST_SAMPLE ? columns.get(FIRST_SAMPLE) : "";
     String own = genotypes.cellOf(cells);
@@ -96,22 +101,14 @@ final class VcfRows implements RowParser {
     // END may then lie on the other contig.
     boolean oneContig = attributes.getOrDefault("CHR2", columns.get(0)).equals(columns.get(0));
     for (int i : carried.stream().toArray()) {
-      String type = type(ref, alleles.get(i));
+      String type = VcfAlleles.type(ref, alleles.get(i));
       types.add(type);
-      String stated = SPANNING.contains(type) && i < lengths.size() ? lengths.get(i) : ".";
-      // Up to VCF 4.3 this is the change in length, which for an inversion is 0.
-      long length = stated.equals(".") ? 0 : Math.abs(Fields.signedPosition("SVLEN", stated));
-      if (length > 0) {
-        end = Math.max(end, position + length);
-      } else if (alleles.get(i).startsWith("<") && !POINTS.contains(type) && oneContig) {
-        end = Math.max(end, statedEnd(position, attributes));
+      if (alleles.get(i).startsWith("<") && !POINTS.contains(type)) {
+        end = Math.max(end, symbolEnd(position, type, i, alleles, attributes, oneContig));
       }
     }
-    if (types.contains(BLOCK)) {
+    if (types.contains(VcfAlleles.BLOCK)) {
       end = Math.max(end, blockEnd(position, keys, own == null ? cells : own, attributes));
-    }
-    if (types.size() > 1) {
-      types.remove(BLOCK);
     }
     return new Row(
         columns.get(0),
@@ -120,7 +117,7 @@ final class VcfRows implements RowParser {
         Strand.NONE,
         Fields.optional(columns.get(2)),
         Fields.score(columns.get(5), "QUAL", attributes),
-        types.size() == 1 ? types.iterator().next() : "MIXED",
+        VcfAlleles.type(types),
         attributes);
   }
 
@@ -130,25 +127,77 @@ final class VcfRows implements RowParser {
         : value;
   }
 
-  private static String type(String ref, String allele) {
-    if (allele.equals("<*>") || allele.equals("<NON_REF>") || allele.equals(".")) {
-      return BLOCK;
-    } else if (allele.startsWith("<") && allele.endsWith(">")) {
-      return allele.substring(1, allele.length() - 1).split(":", 2)[0];
-    } else if (allele.equals("*")) {
-      return "OVERLAP";
-    } else if (allele.contains("[") || allele.contains("]") || allele.contains(".")) {
-      return "BND";
-    } else if (allele.length() != ref.length()) {
-      return "INDEL";
+  /**
+   * Where a symbolic allele ends; zero if the record does not say. From VCF 4.4 on SVLEN is its
+   * length. Before, it is the change in length: 0 for an inversion, and twice the span for two more
+   * copies. END is then right, except that it belongs to the longest of several deletions.
+   */
+  private long symbolEnd(
+      long position,
+      String type,
+      int allele,
+      List<String> alleles,
+      Map<String, String> info,
+      boolean oneContig) {
+    List<String> lengths = Fields.split(COMMAS, info.getOrDefault("SVLEN", "."), "lengths");
+    boolean hasEnd = oneContig && !isMissing(info.getOrDefault("END", "."));
+    if (SPANNING.contains(type)
+        && (lengthIsSpan || !hasEnd || isShorterDeletion(allele, alleles, lengths))) {
+      long length = length(lengths, allele);
+      if (length > 0) {
+        return position + length;
+      }
     }
-    return ref.length() == 1 ? "SNV" : "MNV";
+    return hasEnd ? statedEnd(position, info) : 0;
+  }
+
+  private static boolean isShorterDeletion(int allele, List<String> alleles, List<String> lengths) {
+    IntPredicate deletes = i -> alleles.get(i).startsWith("<DEL");
+    return deletes.test(allele)
+        && IntStream.range(0, alleles.size())
+            .filter(i -> i != allele && deletes.test(i))
+            .anyMatch(i -> length(lengths, i) > length(lengths, allele));
+  }
+
+  private static long length(List<String> lengths, int allele) {
+    String text = allele < lengths.size() ? lengths.get(allele) : ".";
+    return isMissing(text)
+        ? 0
+        : Fields.position("SVLEN", SIGN_AND_POINT.matcher(text).replaceAll(""));
+  }
+
+  private static boolean isMissing(String value) {
+    return value.isEmpty() || value.equals(".") || value.equals("NA");
+  }
+
+  /** Whether some sample's alleles of this record can have the type. */
+  static boolean canHave(String line, @Nullable String type) {
+    if (type == null) {
+      return false;
+    }
+    List<String> columns = Cells.TABS.limit(6).splitToList(line);
+    List<String> types =
+        COMMAS
+            .splitToStream(columns.get(4))
+            .map(alt -> VcfAlleles.type(columns.get(3), alt))
+            .toList();
+    return types.contains(type) || VcfAlleles.type(types).equals(type);
+  }
+
+  /** Whether a row with no header above it has the shape of a record. */
+  static boolean isRecord(String[] columns) {
+    return columns.length >= 8
+        && Fields.isDigits(columns[1])
+        && BASES.matcher(columns[3]).matches()
+        && ALT.matcher(columns[4]).matches()
+        && (Fields.optional(columns[5]) == null || Fields.number(columns[5]) != null)
+        && Fields.number(columns[6]) == null;
   }
 
   /** Zero if the record states none. */
   private static long statedEnd(long position, Map<String, String> info) {
     String text = info.getOrDefault("END", ".");
-    if (text.equals(".")) {
+    if (isMissing(text)) {
       return 0;
     }
     long end = Fields.position("END", text);
@@ -162,7 +211,7 @@ final class VcfRows implements RowParser {
   private static long blockEnd(long position, String keys, String cells, Map<String, String> info) {
     long end = Math.max(statedEnd(position, info), endOf(position, info.getOrDefault("LEN", ".")));
     if (keys.contains("LEN")) {
-      for (String cell : TABS.split(cells)) {
+      for (String cell : Cells.TABS.split(cells)) {
         String length = Objects.requireNonNullElse(Genotypes.field(keys, cell, "LEN"), ".");
         end = Math.max(end, endOf(position, length));
       }

@@ -56,22 +56,23 @@ record FileCell(String name, List<String> options) {
       }
       Path path = readable(folder, option.substring(ALIAS_FILE.length()));
       Map<String, SheetTable.Line> byName = new HashMap<>();
-      for (SheetTable.Line line : SheetTable.read(path)) {
+      for (SheetTable.Line written : SheetTable.read(path)) {
+        SheetTable.Line line = written.cutAtSpaces();
         if (line.commented()) {
           continue;
         }
-        if (line.cells().size() != 2) {
+        if (line.isBlankFrom(1) || !line.isBlankFrom(2) || line.cells().getFirst().isEmpty()) {
           throw new Refusal("an alias is two cells: the name in the file and the one in the FASTA.")
               .at(path.toString(), line.number());
         }
         SheetTable.Line earlier = byName.putIfAbsent(line.cells().getFirst(), line);
-        if (earlier != null && !earlier.cells().equals(line.cells())) {
+        if (earlier != null && !earlier.cells().get(1).equals(line.cells().get(1))) {
           throw new Refusal(
                   "%s has another alias on line %d. Keep one."
                       .formatted(Refusal.quote(line.cells().getFirst()), earlier.number()))
               .at(path.toString(), line.number());
         }
-        expanded.add("alias=" + String.join("\t", line.cells()));
+        expanded.add("alias=" + String.join("\t", line.cells().subList(0, 2)));
       }
     }
     return options.isEmpty() ? defaults : defaults.with(expanded);

@@ -1,12 +1,15 @@
 package org.seqshard.formats.sheet;
 
+import static org.seqshard.formats.sheet.MotifColumns.BASES;
+import static org.seqshard.formats.sheet.MotifColumns.LETTERS;
+import static org.seqshard.formats.sheet.MotifColumns.cell;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.seqshard.formats.text.Refusal;
 
 /**
@@ -14,22 +17,10 @@ import org.seqshard.formats.text.Refusal;
  * of motifs, or has in each row a motif, alone or after its name.
  */
 public final class MotifFile {
-  private static final Pattern LETTERS = Pattern.compile("(?i)[ACGTURYSWKMBDHVN]++");
-
-  private static final Pattern BASES = Pattern.compile("(?i)[ACGTUN]{4,}+");
   private static final Pattern NUMBER_SIGN = Pattern.compile("#\\d++");
 
-  /** What a header may call the letters, most telling first: a guide's name is often "sgRNA". */
-  private static final List<Pattern> LETTERS_COLUMNS =
-      patterns(
-          "motif",
-          "sequence",
-          "(.*[ _.-])?seq(uence)?",
-          "(s?g|cr)?[rd]na|guide|(proto)?spacer|primer|probe|oligo|barcode|pattern");
-
-  private static final List<Pattern> NAME_COLUMNS =
-      patterns(
-          "name", "id", "(motif|guide|s?grna|primer|probe|oligo|seq(uence)?)[ _.-]?(id|name)?");
+  /** So many bases are no name, as GATA and TATA are. */
+  private static final int LONGEST_NAME_OF_BASES = 5;
 
   /** A motif that was given no name is named by its letters. */
   public record Entry(String name, String letters) {}
@@ -39,16 +30,17 @@ public final class MotifFile {
 
   private MotifFile() {}
 
-  private static List<Pattern> patterns(String... names) {
-    return Stream.of(names).map(name -> Pattern.compile(name, Pattern.CASE_INSENSITIVE)).toList();
-  }
-
   public static List<Entry> read(Path path) throws IOException {
     String text = SheetTable.text(path);
     var file = new MotifFile();
     try {
-      if (text.stripLeading().startsWith(">")) {
-        file.readFasta(text.lines().map(String::strip).toList());
+      List<String> lines =
+          text.lines()
+              .map(SheetTable.INVISIBLE::trimFrom)
+              .map(line -> line.startsWith("#") || line.startsWith(";") ? "" : line)
+              .toList();
+      if (lines.stream().dropWhile(String::isEmpty).limit(1).anyMatch(l -> l.startsWith(">"))) {
+        file.readFasta(lines);
       } else {
         file.readTable(SheetTable.rows(text, path));
       }
@@ -66,7 +58,7 @@ public final class MotifFile {
       if (lines.get(header).startsWith(">")) {
         var letters = new StringBuilder();
         for (int i = header + 1; i < lines.size() && !lines.get(i).startsWith(">"); i++) {
-          letters.append(lines.get(i));
+          letters.append(SheetTable.INVISIBLE.removeFrom(lines.get(i)));
         }
         line = header + 1L;
         add(lines.get(header).substring(1).strip().split("\\s", 2)[0], letters.toString());
@@ -75,27 +67,61 @@ public final class MotifFile {
   }
 
   private void readTable(List<SheetTable.Line> all) {
-    var rows = all.stream().filter(row -> !isComment(row)).toList();
-    List<String> first = rows.isEmpty() ? List.of() : rows.getFirst().cells();
-    int lettersColumn =
-        first.stream().anyMatch(BASES.asMatchPredicate()) ? -1 : column(first, LETTERS_COLUMNS, -1);
-    if (lettersColumn >= 0) {
-      int nameColumn = column(first, NAME_COLUMNS, lettersColumn);
-      for (SheetTable.Line row : rows.subList(1, rows.size())) {
-        line = row.number();
-        add(cell(row.cells(), nameColumn), cell(row.cells(), lettersColumn));
-      }
+    boolean spaced = all.stream().anyMatch(row -> !row.commented() && isSpaced(row));
+    var rows =
+        all.stream()
+            .map(row -> spaced || isNumbered(row.cutAtSpaces()) ? row.cutAtSpaces() : row)
+            .filter(row -> !isComment(row))
+            .toList();
+    if (rows.isEmpty()) {
       return;
     }
+    line = rows.getFirst().number();
+    List<String> header = rows.getFirst().cells();
+    var below = rows.stream().filter(row -> !row.cells().equals(header)).toList();
+    MotifColumns.of(header, below.stream().map(SheetTable.Line::cells).toList())
+        .ifPresentOrElse(
+            columns -> readBelowHeader(below, columns, header.size()),
+            () -> readHeaderless(rows, spaced));
+  }
+
+  private static boolean isSpaced(SheetTable.Line row) {
+    return !row.cutAtSpaces().equals(row);
+  }
+
+  private static boolean isNumbered(SheetTable.Line row) {
+    return NUMBER_SIGN.matcher(row.cells().getFirst()).matches()
+        && MotifColumns.mayBeMotif(cell(row.cells(), 1));
+  }
+
+  private void readBelowHeader(List<SheetTable.Line> rows, MotifColumns columns, int width) {
     for (SheetTable.Line row : rows) {
       line = row.number();
       List<String> cells = row.cells();
-      if (cells.size() == 1) {
-        add("", cells.getFirst());
-      } else if (cells.stream().skip(2).allMatch(String::isEmpty)) {
-        add(cells.get(0), cells.get(1));
-      } else {
+      row.requireWithin(width, LETTERS.matcher(cell(cells, columns.letters() + 1)).matches());
+      add(cell(cells, columns.name()), cell(cells, columns.letters()));
+    }
+  }
+
+  private void readHeaderless(List<SheetTable.Line> rows, boolean spaced) {
+    for (SheetTable.Line row : rows) {
+      line = row.number();
+      List<String> cells = row.cells();
+      String first = cells.getFirst();
+      if (row.isBlankFrom(1) && (cells.size() == 1 || BASES.matcher(first).matches())) {
+        add("", first);
+        continue;
+      }
+      if (!row.isBlankFrom(2)) {
         throw new Refusal("a list of more than two columns needs a header with name and motif.");
+      }
+      add(first, cells.get(1));
+      if (first.matches("(?i)[ACGTUN]++")
+          && (spaced || first.length() > LONGEST_NAME_OF_BASES)
+          && !first.equalsIgnoreCase(cells.get(1))) {
+        throw new Refusal(
+            "%s may be a name or letters to search. Start the list with the header name,motif."
+                .formatted(Refusal.quote(first)));
       }
     }
     if (startsWithAWord()) {
@@ -106,7 +132,9 @@ public final class MotifFile {
     }
   }
 
-  /** Many words are spelled with IUPAC letters. One is not taken for a motif above plain ones. */
+  /**
+   * Many words are spelled with IUPAC letters. One is not taken for a motif above far longer ones.
+   */
   private boolean startsWithAWord() {
     String first = motifs.isEmpty() ? "" : motifs.getFirst().letters();
     return motifs.size() > 1
@@ -114,8 +142,7 @@ public final class MotifFile {
         && motifs.stream()
             .skip(1)
             .map(Entry::letters)
-            .allMatch(
-                later -> BASES.matcher(later).matches() && later.length() > 2 * first.length());
+            .allMatch(later -> later.length() > 2 * first.length());
   }
 
   /** Names such as #1 are common. Another # before a motif may mean either. */
@@ -124,28 +151,13 @@ public final class MotifFile {
     if (!row.commented() || (NUMBER_SIGN.matcher(first).matches() && row.cells().size() > 1)) {
       return false;
     }
-    if (first.matches("#[^\\s#].*") && row.cells().stream().anyMatch(BASES.asMatchPredicate())) {
+    if (first.matches("#[^\\s#].*") && row.cells().stream().anyMatch(MotifColumns::mayBeMotif)) {
       line = row.number();
       throw new Refusal(
           "%s may be a name or a comment. Put a name in quotes, or a space after a comment's #."
               .formatted(Refusal.quote(first)));
     }
     return true;
-  }
-
-  private static int column(List<String> header, List<Pattern> names, int taken) {
-    for (Pattern name : names) {
-      for (int column = 0; column < header.size(); column++) {
-        if (column != taken && name.matcher(header.get(column)).matches()) {
-          return column;
-        }
-      }
-    }
-    return -1;
-  }
-
-  private static String cell(List<String> cells, int column) {
-    return column >= 0 && column < cells.size() ? cells.get(column) : "";
   }
 
   private void add(String name, String letters) {

@@ -1,6 +1,7 @@
 package org.seqshard.formats.sheet;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -78,8 +79,11 @@ final class SheetParser {
       for (SheetTable.Line row : rows.subList(1, rows.size())) {
         line = row.number();
         if (!row.commented()) {
-          addRow(row.cells());
-        } else if (row.cells().stream().skip(1).anyMatch(cell -> !cell.isEmpty())) {
+          List<String> cells = attempt(() -> cellsOf(row));
+          if (cells != null) {
+            addRow(cells);
+          }
+        } else if (!row.isBlankFrom(1)) {
           note(
               "the row starts with #. Delete it if it is left out, or else put its first cell in quotes.");
         }
@@ -109,12 +113,19 @@ final class SheetParser {
     columns.add(column);
   }
 
-  private void addRow(List<String> row) throws IOException {
-    if (row.size() < columns.size()
-        || row.subList(columns.size(), row.size()).stream().anyMatch(cell -> !cell.isEmpty())) {
-      note("the row has %d cells, but the header has %d.".formatted(row.size(), columns.size()));
-      return;
+  private List<String> cellsOf(SheetTable.Line row) {
+    if (row.cells().size() < columns.size()) {
+      throw row.ragged(columns.size(), "");
     }
+    // A comma in a name or a path would leave a file missing, but one in free text shows nowhere.
+    int firstText =
+        Iterables.indexOf(
+            columns, c -> !c.equals(SAMPLE) && !c.equals(FASTA) && !c.startsWith(TRACK));
+    row.requireWithin(columns.size(), firstText >= 0 && !row.isBlankFrom(firstText + 1));
+    return row.cells();
+  }
+
+  private void addRow(List<String> row) throws IOException {
     Map<String, String> attributes = new LinkedHashMap<>();
     Map<String, FileCell> tracks = new LinkedHashMap<>();
     for (int i = 0; i < columns.size(); i++) {

@@ -38,8 +38,35 @@ final class SheetTable {
    * A row that has something in it.
    *
    * @param commented whether it starts with a # that is not in quotes
+   * @param tabbed whether tabs part the cells, which no one types within a cell
    */
-  record Line(long number, List<String> cells, boolean commented) {}
+  record Line(long number, List<String> cells, boolean commented, boolean tabbed) {
+    /** For lists whose cells hold no spaces, so that people may part them by one. */
+    Line cutAtSpaces() {
+      List<String> words = Splitter.on(INVISIBLE).omitEmptyStrings().splitToList(cells.getFirst());
+      return isBlankFrom(1) && words.size() > 1 ? new Line(number, words, commented, true) : this;
+    }
+
+    boolean isBlankFrom(int column) {
+      return cells.stream().skip(column).allMatch(String::isEmpty);
+    }
+
+    /**
+     * Refuses more cells than the header has. Empty ones at the end are let through, unless a comma
+     * that lacks its quotes may have pushed them there.
+     */
+    void requireWithin(int columns, boolean mayBeShifted) {
+      if (cells.size() > columns && (!isBlankFrom(columns) || (mayBeShifted && !tabbed))) {
+        throw ragged(columns, tabbed ? "" : " Put a cell that holds the separator in quotes.");
+      }
+    }
+
+    Refusal ragged(int columns, String advice) {
+      return new Refusal(
+          "the row has %d cells, but the header has %d.%s"
+              .formatted(cells.size(), columns, advice));
+    }
+  }
 
   private SheetTable() {}
 
@@ -71,7 +98,8 @@ final class SheetTable {
         boolean isNote = rows.isEmpty() && SEPARATOR_NOTE.matcher(cells.getFirst()).matches();
         if (!isNote && !cells.stream().allMatch(String::isEmpty)) {
           String written = INVISIBLE.trimLeadingFrom(lines.get((int) number - 1));
-          rows.add(new Line(number, cells, written.startsWith("#") && !cells.getFirst().isEmpty()));
+          boolean commented = written.startsWith("#") && !cells.getFirst().isEmpty();
+          rows.add(new Line(number, cells, commented, separator == '\t'));
         }
       }
     } catch (CsvParseException _) {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.seqshard.formats.fasta.FastaReader;
 import org.seqshard.formats.fasta.FastaSink;
 import org.seqshard.formats.regions.ContigLengths;
@@ -55,9 +56,8 @@ final class SplitFasta {
   /** Gives each part the rows on its own contigs, reading the file once. */
   Map<String, TrackInput> split(TrackInput shared) throws IOException {
     var rows = new Spool();
-    var strays = new Spool();
     var header = new StringBuilder();
-    Set<String> withRegions = new HashSet<>();
+    Set<String> withWanted = new HashSet<>();
     String trackFile = shared.file().name();
     var echo =
         new RegionReader.Echo() {
@@ -67,10 +67,13 @@ final class SplitFasta {
           }
 
           @Override
-          public void row(String contig, String line) {
+          public void row(String contig, Supplier<String> line, boolean wanted) {
             // Rows on no contig at all go to one sample, which skips and counts them.
-            boolean known = lengths.containsKey(contig);
-            append(known ? rows : strays, known ? partOf(contig) : firstPart(), line + "\n");
+            String part = lengths.containsKey(contig) ? partOf(contig) : firstPart();
+            append(rows, part, line.get() + "\n");
+            if (wanted) {
+              withWanted.add(part);
+            }
           }
         };
     RegionSummary summary;
@@ -81,7 +84,7 @@ final class SplitFasta {
               trackFile,
               shared.options().with(List.of("column=" + RegionOptions.ALL_SITES)),
               ContigLengths.of(fileName, lengths),
-              region -> withRegions.add(partOf(region.chrom())),
+              _ -> {},
               echo);
     }
     RegionOptions options = shared.options().with(List.of("format=" + summary.format().spelling()));
@@ -89,8 +92,8 @@ final class SplitFasta {
     Map<String, TrackInput> byPart = new HashMap<>();
     for (String part : parts()) {
       // The whole file has the type that is asked for, so a part may lack it.
-      InputFile own = withRegions.contains(part) ? head.then(rows.part(part, trackFile)) : head;
-      byPart.put(part, new TrackInput(own.then(strays.part(part, trackFile)), options));
+      InputFile own = withWanted.contains(part) ? head.then(rows.part(part, trackFile)) : head;
+      byPart.put(part, new TrackInput(own, options));
     }
     return byPart;
   }

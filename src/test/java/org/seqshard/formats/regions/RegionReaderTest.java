@@ -336,7 +336,7 @@ class RegionReaderTest {
 
     assertRefused(() -> places("chr1|1|5" + "|1".repeat(20_000), ""), "x:1", "10,000 columns");
     assertRefused(() -> places(gff + "a=1;".repeat(20_000), ""), "10,000 attributes");
-    assertRefused(() -> places(gff + "a \"1\";".repeat(20_000), ""), "10,000 words");
+    assertRefused(() -> places(gff + "a \"1\";".repeat(20_000), ""), "10,000 attributes");
     assertRefused(() -> places(vcf + "C,".repeat(20_000) + "C|.|.|.", ""), "10,000 alleles");
     assertRefused(() -> places("chr1|1|5|" + "n".repeat(70_000), ""), "characters of name");
     assertRefused(() -> places(gff + "a=" + "v".repeat(5 << 20), ""), "4 MiB of attributes");

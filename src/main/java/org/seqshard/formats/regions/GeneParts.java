@@ -1,0 +1,129 @@
+package org.seqshard.formats.regions;
+
+import com.google.common.primitives.Ints;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Strand;
+import org.seqshard.formats.text.Refusal;
+
+/**
+ * Passes on each gene's first part, which alone has a promoter. In GFF3 the rows of one ID on one
+ * contig are one feature, and the part that starts it may come last. So genes wait here.
+ */
+final class GeneParts {
+  private static final long MOST_WAITING_BYTES = 16 << 20;
+
+  /**
+   * One row of a gene.
+   *
+   * @param length that of its contig
+   * @param wraps whether its promoter goes over the origin
+   */
+  record Part(Row row, long length, boolean wraps, long line) {}
+
+  private record Gene(Part first, long start, long end, int parts, boolean numbered) {}
+
+  private final SequencedMap<String, Gene> waiting = new LinkedHashMap<>();
+  private final SeenNames seen = new SeenNames();
+  private final String fileName;
+  private final Predicate<String> isCircular;
+  private final Consumer<Part> out;
+  private long waitingBytes;
+
+  GeneParts(String fileName, Predicate<String> isCircular, Consumer<Part> out) {
+    this.fileName = fileName;
+    this.isCircular = isCircular;
+    this.out = out;
+  }
+
+  void add(Part part) {
+    Row row = part.row;
+    String id = identity(row.attributes());
+    String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
+    Gene gene = waiting.get(key);
+    if (gene != null) {
+      waitingBytes -= gene.first.row.bytes();
+      gene = joined(gene, part);
+    } else if (id == null || seen.add(key)) {
+      gene = new Gene(part, row.start(), row.end(), 1, number(row) != null);
+    } else {
+      throw new Refusal(
+          "%s has another row more than 16 MiB of genes earlier. Sort the file by position."
+              .formatted(Refusal.quote(id)));
+    }
+    waiting.put(key, gene);
+    waitingBytes += gene.first.row.bytes();
+    while (waitingBytes > MOST_WAITING_BYTES) {
+      passOn();
+    }
+  }
+
+  void finish() {
+    while (!waiting.isEmpty()) {
+      passOn();
+    }
+  }
+
+  /** A GTF's ids name copies too, so they tell only where the rows say that they are parts. */
+  private static @Nullable String identity(Map<String, String> attributes) {
+    return Stream.of("ID", "transcript_id", "gene_id")
+        .limit(attributes.containsKey("part") ? 3 : 1)
+        .map(attributes::get)
+        .filter(id -> id != null && !id.isEmpty())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** NCBI writes part=1 or part=1/3, in the order of transcription. */
+  private static @Nullable Integer number(Row row) {
+    return Ints.tryParse(row.attributes().getOrDefault("part", "").split("/", 2)[0]);
+  }
+
+  private static Gene joined(Gene gene, Part part) {
+    Row first = gene.first.row;
+    Row row = part.row;
+    Integer firstNumber = number(first);
+    Integer number = number(row);
+    boolean earlier;
+    boolean numbered = false;
+    if (gene.numbered && firstNumber != null && number != null && !number.equals(firstNumber)) {
+      numbered = true;
+      earlier = number < firstNumber;
+    } else if (row.strand() != first.strand()) {
+      throw unclear(row, "on both strands");
+    } else {
+      earlier = row.strand() == Strand.PLUS ? row.start() < first.start() : row.end() > first.end();
+    }
+    return new Gene(
+        earlier ? part : gene.first,
+        Math.min(gene.start, row.start()),
+        Math.max(gene.end, row.end()),
+        gene.parts + 1,
+        numbered);
+  }
+
+  private void passOn() {
+    Gene gene = waiting.pollFirstEntry().getValue();
+    Part first = gene.first;
+    waitingBytes -= first.row.bytes();
+    if (gene.parts > 1
+        && !gene.numbered
+        && isCircular.test(first.row.chrom())
+        && gene.end - gene.start > first.length / 2) {
+      throw unclear(first.row, "that may lie either side of the origin").at(fileName, first.line);
+    }
+    out.accept(first);
+  }
+
+  private static Refusal unclear(Row row, String where) {
+    return new Refusal(
+        ("%s has rows %s, so its start is unclear. Number them with part=1, part=2 and so on, or"
+                + " give each gene its own ID.")
+            .formatted(Refusal.quote(String.valueOf(identity(row.attributes()))), where));
+  }
+}

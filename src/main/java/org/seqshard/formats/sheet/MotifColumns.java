@@ -1,0 +1,117 @@
+package org.seqshard.formats.sheet;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.seqshard.formats.text.Refusal;
+
+/**
+ * Which columns of a motif list hold the letters and the names. Headers alone mislead: a guide's
+ * name is often under "sgRNA", and a factor's under "motif". So the cells are looked at too.
+ *
+ * @param name -1 if there is none
+ */
+record MotifColumns(int letters, int name) {
+  static final Pattern LETTERS = Pattern.compile("(?i)[ACGTURYSWKMBDHVN]++");
+  static final Pattern BASES = Pattern.compile("(?i)[ACGTUN]{4,}+");
+
+  private static final Predicate<String> MOTIF = named("motif");
+  private static final Predicate<String> SEQUENCE = named("sequence");
+  private static final Predicate<String> PAM = named("(.*[ _.-])?pam[ _.-]?(seq(uence)?)?");
+  private static final Predicate<String> OF_LETTERS =
+      named(
+          "motif|(.*[ _.-])?seq(uence)?|(s?g|cr|s[hi])?[rd]na|guide|(proto)?spacer|primer|probe|oligo"
+              + "|barcode|pattern|consensus");
+
+  /** Most telling first. */
+  private static final List<Predicate<String>> OF_NAMES =
+      Stream.of(
+              "name", "id", "(motif|guide|s?grna|primer|probe|oligo|seq(uence)?)[ _.-]?(id|name)?")
+          .map(MotifColumns::named)
+          .toList();
+
+  private static Predicate<String> named(String pattern) {
+    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE).asMatchPredicate();
+  }
+
+  /** Whether a cell could be a motif, though not as a header's word for one, such as gRNA. */
+  static boolean mayBeMotif(String cell) {
+    return cell.length() > 2 && LETTERS.matcher(cell).matches() && !OF_LETTERS.test(cell);
+  }
+
+  /** Empty if the first row is no header. */
+  static Optional<MotifColumns> of(List<String> header, List<List<String>> rows) {
+    List<Integer> named = columns(header, column -> OF_LETTERS.test(header.get(column)));
+    if (named.isEmpty() || header.stream().anyMatch(BASES.asMatchPredicate())) {
+      return Optional.empty();
+    }
+    named = preferring(named, column -> mostHold(rows, column, MotifColumns::looksLikeLetters));
+    named = preferring(named, column -> !PAM.test(header.get(column)));
+    int letters = preferring(named, column -> MOTIF.test(header.get(column))).getFirst();
+    int name =
+        OF_NAMES.stream()
+            .flatMap(names -> columns(header, column -> names.test(header.get(column))).stream())
+            .filter(column -> column != letters)
+            .findFirst()
+            .orElse(-1);
+    var chosen = new MotifColumns(letters, name);
+    for (int other = 0; other < header.size(); other++) {
+      if (chosen.isRival(other, header, rows)) {
+        throw new Refusal(
+            ("columns %s and %s both hold letters. Keep the one to search, or call it motif and"
+                    + " give the list a column called name.")
+                .formatted(Refusal.quote(header.get(letters)), Refusal.quote(header.get(other))));
+      }
+    }
+    return Optional.of(chosen);
+  }
+
+  private boolean isRival(int other, List<String> header, List<List<String>> rows) {
+    String own = header.get(letters);
+    String title = header.get(other);
+    if (PAM.test(title)
+        || rows.stream().allMatch(row -> cell(row, other).equalsIgnoreCase(cell(row, letters)))) {
+      return false;
+    }
+    if (OF_LETTERS.test(title)) {
+      boolean settled =
+          MOTIF.test(own)
+              && !MOTIF.test(title)
+              && name >= 0
+              && header.get(name).equalsIgnoreCase("name");
+      return !settled && mostHold(rows, other, MotifColumns::looksLikeLetters);
+    }
+    return other != name
+        && !MOTIF.or(SEQUENCE).test(own)
+        && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell));
+  }
+
+  /** A slip of a finger must not pass a column over for another. */
+  private static boolean looksLikeLetters(String cell) {
+    long bases = cell.chars().filter(c -> "ACGTUacgtu".indexOf(c) >= 0).count();
+    return LETTERS.matcher(cell).matches()
+        || (cell.length() > 5 && cell.length() - bases <= 2 && !cell.contains("_"));
+  }
+
+  private static boolean mostHold(List<List<String>> rows, int column, Predicate<String> test) {
+    List<String> filled =
+        rows.stream().map(row -> cell(row, column)).filter(cell -> !cell.isEmpty()).toList();
+    return !filled.isEmpty() && 2 * filled.stream().filter(test).count() >= filled.size();
+  }
+
+  private static List<Integer> columns(List<String> header, IntPredicate test) {
+    return IntStream.range(0, header.size()).filter(test).boxed().toList();
+  }
+
+  private static List<Integer> preferring(List<Integer> columns, Predicate<Integer> good) {
+    return columns.stream().anyMatch(good) ? columns.stream().filter(good).toList() : columns;
+  }
+
+  static String cell(List<String> cells, int column) {
+    return column >= 0 && column < cells.size() ? cells.get(column) : "";
+  }
+}

@@ -1,0 +1,230 @@
+package org.seqshard.formats.regions;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+import static org.seqshard.formats.Inputs.assertRefused;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.Region;
+import org.seqshard.formats.Inputs;
+import org.seqshard.formats.text.InputFile;
+
+/** Files that invite a wrong reading give the right one, or are refused. A bar stands for a tab. */
+class MisreadRegionsTest {
+  private static final ContigLengths CONTIGS =
+      ContigLengths.of("S1", Map.of("chr1", 9000L, "1", 9000L, "2", 9000L, "#1", 9L));
+  private static final String GENE = "chr1|.|gene|1|9|.|+|.|";
+  private static final String CIRCLE = "chr1|.|region|1|9000|.|+|.|ID=c;Is_circular=true\n";
+  private static final String COLUMNS = "#CHROM|POS|ID|REF|ALT|QUAL|FILTER|INFO";
+
+  /** The file's name may have options, as in a sheet. */
+  private static List<Region> read(String file, String text) throws IOException {
+    String[] sides = (file + "?").split("\\?", -1);
+    var input = InputFile.ofText(sides[0], text.replace('|', '\t'));
+    return Inputs.regions(new TrackInput(input, RegionOptions.decode(sides[1])), CONTIGS);
+  }
+
+  private static String places(String file, String text) throws IOException {
+    return read(file, text).stream()
+        .map(region -> region.start() + "-" + region.end())
+        .collect(Collectors.joining(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      quoteCharacter = '`',
+      value = {
+        "gene_id \"g\"; tag \"A\",\"B\"; -> {gene_id=g, tag=A,B}",
+        "tag \"A\" , B; tag \"C\" \"D\" -> {tag=A,B,C,D}",
+        "gene_id \"g\" gene_name \"a\"; level 2 tag \"x\" -> {gene_id=g, gene_name=a, level=2, tag=x}",
+        "gene_id g gene_name a -> {gene_id=g, gene_name=a}",
+        "gene_id \"g\" pseudo; a b -> {gene_id=g, pseudo=, a=b}",
+        "gene_id g; product hypothetical protein; -> {gene_id=g, product=hypothetical protein}",
+        "gene_id g; class_code =; -> {gene_id=g, class_code==}",
+        "gene_id \"g\"; Name=a b -> {gene_id=g, Name=a b}",
+        "ID=g; gene_name \"a;b\"; my key = 5\" end -> {ID=g, gene_name=a;b, my key= 5\" end}",
+        "pseudo;ID=g -> {pseudo=, ID=g}",
+        "Target \"t\" 1 9 + # c -> {Target=t,1 9 +}"
+      })
+  void gffAttributesAreReadOneByOne(String column, String attributes) throws IOException {
+    assertEquals(attributes, read("a", GENE + column).getFirst().attributes().toString());
+  }
+
+  @Test
+  void gffAttributeDoesNotHideTheColumnOfItsName() throws IOException {
+    assertEquals(
+        Map.of("source", "lab", "column9/source", "liver"),
+        read("a", "chr1|lab|gene|1|9|.|+|.|source=liver").getFirst().attributes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lifted_from_v1|regulatory_region", "start|stop_codon", "V2|V3"})
+  void firstGffRowIsNoHeader(String sourceAndType) throws IOException {
+    assertEquals("0-9", places("a.gff3", "chr1|" + sourceAndType + "|1|9|.|+|.|ID=a"));
+  }
+
+  static Stream<Arguments> savedAndClean() {
+    String deletion = "chr1|100|d|A|<DEL>|5|PASS|%sEND=150;CIPOS=-5,5%<s";
+    String calls = COLUMNS + "|FORMAT|T\nchr1|3|v|A|%sC,T%<s|5|PASS|.|GT:AD|%<s1/2:0,4%<s";
+    String gff3 = GENE + "%sID=g;Name=a;Alias=b,c%<s";
+    String gtf = GENE + "gene_id \"g\"; no \"\";";
+    String bed = "chr1|1|2|peak 1|5|+\nchr1|3|4|p|6|-";
+    return Stream.of(
+        arguments("a.vcf", deletion.formatted("\""), deletion.formatted("")),
+        arguments("a.vcf", deletion.formatted("").replace(";", "; "), deletion.formatted("")),
+        arguments("a", calls.formatted("\""), calls.formatted("")),
+        arguments("a", calls.formatted("").replaceAll("[^|\n]+", "\"$0\""), calls.formatted("")),
+        arguments(
+            "a", "\"##INFO=<ID=A,B=\"\"c\"\">\"||\n" + calls.formatted(""), calls.formatted("")),
+        arguments("a", gff3.formatted("\""), gff3.formatted("")),
+        arguments("a", GENE + "\"gene_id \"\"g\"\"; no \"\"\"\";\"", gtf),
+        arguments("a", GENE + "\"gene_id \\\"g\\\"; no \\\"\\\";\"", gtf),
+        arguments("a", "\"chr1\" 1 2 \"peak 1\" 5 \"+\"\n\"chr1\" 3 4 \"p\" 6 \"-\"", bed),
+        arguments("a.vcf", "chr1|1|.|A|C|.|PASS|", "chr1|1|.|A|C|.|PASS|."),
+        arguments("a.txt", "chr1|1|rs1|A|C|.|PASS|DP=1", COLUMNS + "\nchr1|1|rs1|A|C|.|PASS|DP=1"),
+        arguments("a", bed.replace("chr1|3|4|p|6|-", "chr1 3 4 p 6 -"), bed),
+        arguments("a", bed.replace("1|2|", "1 2|"), bed),
+        arguments(
+            "a",
+            "chr1|1|2|a b\nchr1|1|2|c\nchr1 3 4 d e",
+            "chr1|1|2|a b\nchr1|1|2|c\nchr1|3|4|d e"),
+        arguments("a", "Chromosome|Start position|End position\nchr1|1|2", "chr1|1|2"),
+        arguments("a", "V1|V2|V3\nchr1|1|2", "chr1|1|2"),
+        arguments("a", "chr start end\nchr1|1|2\nchr start end\nchr1|3|4", "chr1|1|2\nchr1|3|4"),
+        arguments("a", "# converted from tool output, which was 1-based\nchr1|1|2", "chr1|1|2"),
+        arguments("a.bed", "chr|start|end\n1|100|200|500", "1|100|200|500"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("savedAndClean")
+  void fileReadsAsItsCleanForm(String file, String saved, String clean) throws IOException {
+    assertEquals(read(file, clean), read(file, saved));
+  }
+
+  @Test
+  void quotedContigIsNoComment() throws IOException {
+    assertEquals("#1", read("a", "\"#1\"|1|2").getFirst().chrom());
+  }
+
+  static Stream<Arguments> unclearFiles() {
+    String graph = "format=bed or format=bedGraph";
+    return Stream.of(
+        arguments(
+            "a", "chr1|1|2|peak 1\nchr1|3|4|peak 2\nchr1 5 6 peak 3", "a:3: the row has spaces"),
+        arguments("a", "chr1|1|2|peak 1\nchr1|5 6|peak 3", "a:2: the row has spaces"),
+        arguments("a", "chr1|1|2||7\nchr1 5 6||4", "a:2: the row has spaces"),
+        arguments("a", "chr1|1|2||7\nchr1||5|6||4", "a:2: the row has spaces or several tabs"),
+        arguments("a.bed", "chr1|1|2|3\n".repeat(300) + "chr1|1|2|2.5", "a.bed:301: column 4"),
+        arguments("a.bed", "# bedGraph of depth\nchr1|1|2|3", graph),
+        arguments("a.bed", "chr|start|end|coverage\nchr1|1|2|3", graph),
+        arguments("a.bed", "chr1|1|2|NA\nchr1|1|2|0.5", graph),
+        arguments("depth.txt", "chr1|1|2|3", graph),
+        arguments(
+            "a", "chr1|1|2|p\ntrack type=bedGraph\nchr1|1|2|3", "a:2: this line starts a bedGraph"),
+        arguments("a", "\"chr\"|\"start\"|\"end\"\n\"1\"|2|100|400", "row.names=FALSE"),
+        arguments("a", "|chr|start|end|name\n1|2|100|400|p", "index=False"),
+        arguments("a", "chr|pos|depth\nchr1|100|250", "a:1: start \"pos\""),
+        arguments("a.vcf.kept", "chr1|100|5001|A|C|50|PASS|DP=9", "format=bed or format=vcf"),
+        arguments("a.vcf", "chr1|1|.|A|DEL|.|.|END=9", "ALT \"DEL\" is neither"),
+        arguments("a", COLUMNS + "|FORMAT|S1|S1", "a:1: several genotype columns are named \"S1\""),
+        arguments("a?column=T", COLUMNS + "|FORMAT|T|N|T", "several genotype columns"),
+        arguments("a", GENE + "note \"the \"big\" one\";", "text follows a closing quote"),
+        arguments("a?promoters", GENE + "ID=g\nchr1|.|gene|20|29|.|-|.|ID=g", "on both strands"),
+        arguments(
+            "a?promoters",
+            CIRCLE + "chr1|.|gene|8001|9000|.|+|.|ID=g\n" + GENE + "ID=g",
+            "origin"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("unclearFiles")
+  void unclearFileIsRefused(String file, String text, String message) {
+    assertRefused(() -> read(file, text), message);
+  }
+
+  @Test
+  void whatAFileIsCalledSettlesColumnsThatCouldBeAnotherFormats() throws IOException {
+    assertEquals("3", read("ids.bed.gz", "chr1|1|2|3").getFirst().name());
+    assertEquals("3", read("ids", "chr|start|end|name\nchr1|1|2|3").getFirst().name());
+    assertEquals("99-100", places("a.bed", "chr1|99|100|A|C|50|PASS|DP=9"));
+    assertEquals("98-99", places("a.vcf", "chr1|99|100|A|C|50|PASS|DP=9"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "4.2 <DUP:TANDEM> END=140;SVLEN=80 1 99-140",
+        "4.1 <DEL> END=199;SVLEN=-100 1 99-199",
+        "4.3 <DEL> END=150;SVLEN=NA 1 99-150",
+        "4.4 <DEL> END=150;SVLEN=NA 1 99-150",
+        "4.4 <DUP> END=140;SVLEN=80 1 99-180",
+        "4.2 <DUP> SVLEN=+50 1 99-150",
+        "4.2 <DEL> SVLEN=-50.0 1 99-150",
+        "4.2 <DEL>,<DEL> END=300;SVLEN=-50,-200 1 99-150",
+        "4.2 <DEL>,<DEL> END=300;SVLEN=-50,-201 2 99-300",
+        "4.2 <DEL>,<DUP> END=300;SVLEN=-200,400 2 99-300"
+      })
+  void vcfVersionDecidesBetweenEndAndLength(
+      String version, String alt, String info, String call, String place) throws IOException {
+    String text =
+        "##fileformat=VCFv%s\n%s|FORMAT|T\nchr1|100|.|N|%s|.|.|%s|GT|%s"
+            .formatted(version, COLUMNS, alt, info, call);
+
+    assertEquals(place, places("a", text));
+  }
+
+  @Test
+  void dashForAltIsADeletion() throws IOException {
+    assertEquals("INDEL", read("a.vcf", "chr1|1|.|T|-|.|.|.").getFirst().type());
+  }
+
+  @Test
+  void typeThatOnlyOthersCarryGivesNoRegions() throws IOException {
+    String calls = COLUMNS + "|FORMAT|T\nchr1|1|.|N|<DEL>|.|.|.|GT|0\nchr1|1|.|N|<DUP>|.|.|.|GT|1";
+
+    assertEquals("", places("a?type=DEL", calls));
+    assertRefused(() -> read("a?type=DELL", calls), "no row has type");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "+|.|ID=g +|.|ID=g 90-105",
+        "-|.|ID=g -|.|ID=g 395-410",
+        "+|.|ID=g;part=2/2 -|.|ID=g;part=1/2 395-410",
+        "+|.|ID=a;Name=g +|.|ID=b;Name=g 90-105,290-305"
+      })
+  void geneInPartsHasOnePromoter(String low, String high, String promoters) throws IOException {
+    String first = "chr1|.|gene|101|200|.|" + low + "\n";
+    String second = "chr1|.|gene|301|400|.|" + high + "\n";
+    List<String> expected = List.of(promoters.split(",", -1));
+
+    assertEquals(String.join(" ", expected), places("a?promoters=10:5", first + second));
+    assertEquals(String.join(" ", expected.reversed()), places("a?promoters=10:5", second + first));
+  }
+
+  @Test
+  void partsTooFarApartToJoinAreRefused() {
+    String note = ";Note=" + "n".repeat(1 << 20) + "\n";
+    String genes =
+        IntStream.rangeClosed(0, 20)
+            .mapToObj(gene -> GENE + "ID=g" + gene % 20 + note)
+            .collect(Collectors.joining());
+
+    assertRefused(() -> read("a?promoters=0:1", genes), "a:21: \"g0\" has another row");
+  }
+}
