@@ -18,29 +18,29 @@ import org.seqshard.formats.text.Refusal;
  */
 final class GffAttributes {
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
-  private static final Pattern BETWEEN = Pattern.compile("[\\s;]*+");
-  private static final Pattern GFF3_START = Pattern.compile("[\\s;]*+[^=\";]*+=");
-  private static final Pattern GFF3_KEY = Pattern.compile("[^\\s=\";]++=");
-  private static final Pattern GFF3_PAIR = Pattern.compile("([^=;]*+)=?([^;]*+)");
-  private static final Pattern GTF_START = Pattern.compile("[^\\s=\";]++\\s++\"");
-  private static final Pattern GTF_KEY = Pattern.compile("\"([^\"]++)\"|([^\\s;\"]++)");
-  private static final Pattern QUOTED = Pattern.compile("\\s*+\"((?:[^\"\\\\]++|\\\\.)*+)\"");
-  private static final Pattern COMMA = Pattern.compile("\\s*+,");
-  private static final Pattern GLUED = Pattern.compile("[^\\s;,]");
+  private static final Pattern BETWEEN = pattern("[\\s;]*+");
+  private static final Pattern GFF3_START = pattern("[\\s;]*+[^=\";]*+=");
+  private static final Pattern GFF3_KEY = pattern("[^\\s=\";]++=");
+  private static final Pattern GFF3_PAIR = pattern("([^=;]*+)=?([^;]*+)");
+  private static final Pattern GTF_START = pattern("[^\\s=\";]++\\s++\"");
+  private static final Pattern GTF_KEY = pattern("\"([^\"]++)\"|([^\\s;\"]++)");
+  private static final Pattern QUOTED = pattern("\\s*+\"((?:[^\"\\\\]++|\\\\.)*+)\"");
+  private static final Pattern COMMA = pattern("\\s*+,");
+  private static final Pattern GLUED = pattern("[^\\s;,]");
 
   /** Text without quotes, up to a key that lacks its semicolon. */
   private static final Pattern BARE =
-      Pattern.compile(
+      pattern(
           "\\s*+([^\\s;\"]++(?:\\s++(?!(?:gene|transcript)_(?:id|name)\\s|#|[^\\s;\"]++\\s++\")[^\\s;\"]++)*+)");
 
   /** After a value, a word is the next key. Numbers and signs go on, as in Target "a" 1 9 +. */
-  private static final Pattern AFTER_VALUES = Pattern.compile("\\s*+(?:$|[;#\\p{L}_])");
+  private static final Pattern AFTER_VALUES = pattern("\\s*+(?:$|[;#\\p{L}_])");
 
   /** AUGUSTUS and BRAKER give these rows a bare name, and their other rows these keys. */
   private static final Map<String, String> BARE_KEYS =
       Map.of("gene", "gene_id", "transcript", "transcript_id", "mRNA", "transcript_id");
 
-  private static final Pattern ONE_WORD = Pattern.compile("[^\\s;=\"]++");
+  private static final Pattern ONE_WORD = pattern("[^\\s;=\"]++");
 
   private final Map<String, StringJoiner> values = new LinkedHashMap<>();
   private final String column;
@@ -50,6 +50,11 @@ final class GffAttributes {
   private GffAttributes(String column) {
     this.column = column;
     this.matcher = BETWEEN.matcher(column);
+  }
+
+  /** Text pasted from a page has no-break spaces. */
+  private static Pattern pattern(String regex) {
+    return Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS);
   }
 
   static boolean hasGff3Syntax(String column) {

@@ -58,8 +58,13 @@ public enum RegionFormat {
       return Optional.of(GFF3);
     }
     return Stream.of(NARROW_PEAK, BROAD_PEAK, BED_GRAPH)
-        .filter(format -> line.startsWith("track") && line.contains("type=" + format.spelling))
+        .filter(format -> format.isTypeOf(line))
         .findFirst();
+  }
+
+  private boolean isTypeOf(String line) {
+    return line.startsWith("track")
+        && line.matches("(?i).*\\stype\\s*=\\s*[\"']?" + spelling + "\\b.*");
   }
 
   /** The format of a file that announces none. Its first row outweighs its extension. */

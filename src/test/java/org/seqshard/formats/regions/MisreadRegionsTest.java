@@ -101,6 +101,8 @@ class MisreadRegionsTest {
             "chr1|1|2|a b\nchr1|1|2|c\nchr1 3 4 d e",
             "chr1|1|2|a b\nchr1|1|2|c\nchr1|3|4|d e"),
         arguments("a", "Chromosome|Start position|End position\nchr1|1|2", "chr1|1|2"),
+        arguments("a", gtf.replace(' ', '\u00a0'), gtf),
+        arguments("a", "track type=\"bedGraph\"\nchr1|1|2|3", "track type=bedGraph\nchr1|1|2|3"),
         arguments("a", "V1|V2|V3\nchr1|1|2", "chr1|1|2"),
         arguments("a", "chr start end\nchr1|1|2\nchr start end\nchr1|3|4", "chr1|1|2\nchr1|3|4"),
         arguments("a", "# converted from tool output, which was 1-based\nchr1|1|2", "chr1|1|2"),
