@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Event.Began.class),
   @JsonSubTypes.Type(Event.Asked.class),
   @JsonSubTypes.Type(Event.Changed.class),
+  @JsonSubTypes.Type(Event.Counted.class),
   @JsonSubTypes.Type(Event.Purged.class),
   @JsonSubTypes.Type(Event.Revoked.class),
   @JsonSubTypes.Type(Event.Fault.class),
@@ -51,6 +52,15 @@ public sealed interface Event {
 
   /** One run of a client command. An edit is run again until it has a version. */
   record Changed(long start, long end, Edit edit, @Nullable Long version, @Nullable Failure failure)
+      implements Event {}
+
+  /**
+   * The copies just after a load was acknowledged.
+   *
+   * @param dead the nodes that were dead both before the load and after this count
+   * @param thin the ranges with too few replicas on other nodes
+   */
+  record Counted(long start, long end, long version, List<String> dead, List<Integer> thin)
       implements Event {}
 
   record Purged(

@@ -3,6 +3,7 @@ package org.seqshard.faults.verdict;
 /** What a history is held against. docs/testing.md spells each out. */
 public enum Promise {
   RIGHT_ANSWERS,
+  TWO_COPIES,
   VERSIONS_NEVER_GO_BACK,
   ONE_VERSION_A_CHANGE,
   REFUSED_MEANS_UNCHANGED,

@@ -25,6 +25,7 @@ public record Verdict(History history, List<Finding> findings) {
     findings.addAll(new VersionRules(history, timeline, sightings).findings());
     findings.addAll(
         new FailureRules(history, history.all(Event.Fault.class), timeline, sightings).findings());
+    findings.addAll(new CopyRules(history).findings());
     findings.addAll(new ProgressRules(history).findings());
     return new Verdict(history, findings);
   }
@@ -45,6 +46,7 @@ public record Verdict(History history, List<Finding> findings) {
     out.println(
         "revoked  "
             + tally(Event.Revoked.class, e -> e.failure() == null ? "served" : e.failure().kind()));
+    out.println("counts   " + history.all(Event.Counted.class).size());
     out.println("exports  " + history.all(Event.Exported.class).size());
     for (Promise promise : Promise.values()) {
       List<Finding> broken = findings.stream().filter(f -> f.promise() == promise).toList();

@@ -143,4 +143,15 @@ class VerdictTest {
         List.of(Promise.ONE_FAULT_IS_HIDDEN),
         broken(fault(1), unanswered(20, ErrorCode.NO_QUORUM, 0)));
   }
+
+  @Test
+  void loadDuringADeathMustLeaveItsCopiesOnOtherNodes() throws IOException {
+    Event load = acknowledged(20, BATCH, 2);
+
+    assertEquals(
+        List.of(), broken(fault(1), load, new Event.Counted(20, 40, 2, List.of("n1"), List.of())));
+    assertEquals(
+        List.of(Promise.TWO_COPIES),
+        broken(fault(1), load, new Event.Counted(20, 40, 2, List.of("n1"), List.of(7))));
+  }
 }

@@ -23,6 +23,7 @@ import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Genomes;
 import org.seqshard.faults.history.Recorder;
+import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.server.routes.UserRoutes;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -61,8 +62,11 @@ public final class Workload implements AutoCloseable {
     inspector = new Inspector(client, recorder);
     random = new SplittableRandom(run.seed());
     questions = Questions.draw(session.genomes(), repeats, random);
-    writer = new Writer(session, SentSamples.in(notes, Progress.SILENT));
-    if (inspector.status(client.nodes().getFirst()).version() != 0) {
+    ClusterStatus status = inspector.status(client.nodes().getFirst());
+    var copies =
+        new CopyCounter(session, status.nodes().stream().map(ClusterStatus.Node::name).toList());
+    writer = new Writer(session, SentSamples.in(notes, Progress.SILENT), copies);
+    if (status.version() != 0) {
       throw new IllegalStateException("The harness purges, so it needs a new, empty cluster.");
     }
     Call keep = Call.post("/v1/versions/keep").with("count", run.keptVersions());

@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
@@ -23,19 +24,22 @@ import org.seqshard.tools.client.Progress;
 import org.seqshard.tools.client.SentSamples;
 
 /** Changes the data through the code that the command line uses. */
-record Writer(Session session, SentSamples notes) {
+record Writer(Session session, SentSamples notes, CopyCounter copies) {
   /** A sender of so many genomes sends them as deltas, if they have 260 kb or more. */
   private static final int MANY_GENOMES = 50;
 
   /** Runs the edit again, as the docs advise, until it is acknowledged or found to be wrong. */
   boolean settle(Edit edit) {
     Recorder recorder = session.recorder();
-    while (!Thread.currentThread().isInterrupted()) {
+    for (int run = 0; !Thread.currentThread().isInterrupted(); run++) {
       long start = recorder.now();
+      // A later run may only learn of what an earlier one made.
+      Set<String> dead = run == 0 && edit.kind() == Edit.Kind.LOAD ? copies.deadNodes() : Set.of();
       try {
         long version = send(edit).version();
         recorder.add(new Event.Changed(start, recorder.now(), edit, version, null));
         session.newest().accumulate(version);
+        copies.count(start, dead, version);
         return true;
       } catch (SeqshardException e) {
         recorder.add(new Event.Changed(start, recorder.now(), edit, null, Failure.of(e)));
