@@ -104,11 +104,12 @@ public final class Loads implements AutoCloseable {
     this.turns = new BuildTurns(catalog, calls);
     this.batches = new Batches(catalog, calls, turns, builds);
     this.purge = new Purge(catalog, calls, builds, turns);
-    this.migration = new Migration(catalog, builds, turns);
+    this.migration =
+        new Migration(catalog, builds, turns, purge, store.folder().toFile()::getUsableSpace);
     this.holders = new UploadHolders(catalog, calls);
     Runnable forgetStaged =
         () -> {
-          uploads.followPurge(catalog.current().head().getPurgedVersion());
+          uploads.followPurge(catalog.current().purgeStamp());
           guide.forget();
         };
     var sweeper = new Sweeper(catalog, store, forgetStaged);

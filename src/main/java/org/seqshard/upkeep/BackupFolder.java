@@ -7,10 +7,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -43,6 +43,13 @@ public record BackupFolder(Path folder) {
   /** The content of backup.json. That of release 0.1.0 names no cluster. */
   public record Label(
       long version, int samples, long bytes, String manifest, @Nullable String cluster) {}
+
+  /**
+   * A backup that has been made.
+   *
+   * @param purged its files hold nothing but what its version shows
+   */
+  public record Received(Label label, boolean purged) {}
 
   public boolean holdsBackup() {
     return Files.exists(labelPath());
@@ -151,7 +158,7 @@ public record BackupFolder(Path folder) {
      * Reads a {@link BackupStream} that leaves out the files that were found sound. It replaces
      * only a backup of the same cluster, and none of a later version.
      */
-    public Label receive(InputStream in) throws IOException {
+    public Received receive(InputStream in) throws IOException {
       BackupManifest manifest = BackupStream.readManifest(in);
       if (holdsBackup()) {
         requireSuccessor(manifest);
@@ -174,7 +181,7 @@ public record BackupFolder(Path folder) {
       kept.add(label.manifest);
       OwnerOnly.write(labelPath(), new String(Json.write(label), UTF_8) + "\n");
       store.names().stream().filter(name -> !kept.contains(name)).forEach(store::delete);
-      return label;
+      return new Received(label, manifest.getPurged());
     }
 
     @Override
@@ -241,10 +248,19 @@ public record BackupFolder(Path folder) {
   }
 
   private static String put(BackupManifest manifest, FileStore store) throws IOException {
-    var bytes = new ByteArrayOutputStream();
-    manifest.writeDelimitedTo(bytes);
     try (var pending = store.receive()) {
-      pending.write(ByteBuffer.wrap(bytes.toByteArray()));
+      manifest.writeDelimitedTo(
+          new OutputStream() {
+            @Override
+            public void write(int one) {
+              write(new byte[] {(byte) one}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int from, int count) {
+              pending.write(ByteBuffer.wrap(bytes, from, count));
+            }
+          });
       return pending.publish();
     }
   }

@@ -16,8 +16,8 @@ import org.seqshard.wire.FileRef;
  * between them, in the manifest's order.
  */
 final class BackupStream {
-  /** The most that one catalog entry can hold. */
-  private static final int LARGEST_MANIFEST_BYTES = 32 << 20;
+  /** More than the catalog can hold, of which a manifest is a part. */
+  private static final int LARGEST_MANIFEST_BYTES = 512 << 20;
 
   private static final int STEP_BYTES = 1 << 17;
 

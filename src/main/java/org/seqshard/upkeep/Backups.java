@@ -1,6 +1,7 @@
 package org.seqshard.upkeep;
 
 import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,7 +15,9 @@ import java.util.Set;
 import org.apache.commons.io.function.Uncheck;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Losses;
 import org.seqshard.cluster.catalog.OpenChange;
+import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
@@ -32,10 +35,14 @@ import org.seqshard.wire.Holder;
 import org.seqshard.wire.NewRange;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.RestoreSamples;
 import org.seqshard.wire.RestoreVersion;
+import org.seqshard.wire.SampleRecord;
 
 /** The cluster's side of backup and restore. Both travel as a {@link BackupStream}. */
 public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurns turns) {
+  private static final int SAMPLE_BYTES_A_COMMAND = 4 << 20;
+
   /** Writes a version, by default the newest, without the files that the receiver has. */
   public void write(Optional<String> version, Set<String> had, OutputStream out)
       throws IOException {
@@ -77,6 +84,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
         .addAllSamples(state.dataset(version).samples())
         .setNextSampleId(state.nextSampleId())
         .setNextGeneration(state.nextGeneration())
+        .setCountsAllLosses(true)
         .setPurged(version == state.version() && state.unpurgedSamples() == 0)
         .build();
   }
@@ -96,7 +104,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     try (var turn = turns.take()) {
       CatalogState state = catalog.current();
       BackupManifest manifest = BackupStream.readManifest(in);
-      long backup = Hashing.sha256().hashBytes(manifest.toByteArray()).asLong();
+      long backup = fingerprint(manifest);
       if (state.head().getRestoredBackup() == backup && state.version() == manifest.getVersion()) {
         return open.confirm(state, state.version());
       }
@@ -107,9 +115,12 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
               .setBackup(backup)
               .setVersion(manifest.getVersion())
               .setSettings(manifest.getSettings())
-              .addAllSamples(manifest.getSamplesList())
+              .setEarlierSamples(manifest.getSamplesCount())
               .setNextSampleId(manifest.getNextSampleId())
-              .setPurged(manifest.getPurged())
+              .setPurged(
+                  manifest.getPurged()
+                      && (manifest.getCountsAllLosses()
+                          || Losses.edited(manifest.getSamplesList()) == 0))
               .setNextGeneration(manifest.getNextGeneration());
       var assigner = new Assigner(Placement.of(state, catalog::downFor));
       for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
@@ -119,7 +130,30 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           restore.addRanges(receive(in, range, state, turn.id()));
         }
       }
+      sendSamples(manifest.getSamplesList(), turn.id());
       return open.submit(Command.newBuilder().setRestoreVersion(restore));
+    }
+  }
+
+  private static long fingerprint(BackupManifest manifest) throws IOException {
+    var digest = new HashingOutputStream(Hashing.sha256(), OutputStream.nullOutputStream());
+    manifest.writeTo(digest);
+    return digest.hash().asLong();
+  }
+
+  /** These commands make no change, so one whose outcome is unknown is only a failure. */
+  private void sendSamples(List<SampleRecord> samples, long build) {
+    for (int next = 0; next < samples.size(); ) {
+      var some = RestoreSamples.newBuilder().setBuild(build);
+      for (long bytes = 0; bytes < SAMPLE_BYTES_A_COMMAND && next < samples.size(); next++) {
+        some.addSamples(samples.get(next));
+        bytes += samples.get(next).getSerializedSize();
+      }
+      Outcome outcome = catalog.submit(Command.newBuilder().setRestoreSamples(some));
+      if (outcome instanceof Outcome.Unknown(var reason)) {
+        throw new SeqshardException(ErrorCode.NO_QUORUM, reason);
+      }
+      var _ = outcome.orThrow();
     }
   }
 

@@ -3,7 +3,9 @@ package org.seqshard.upkeep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -42,12 +44,14 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
       state.requireMigrated();
       List<String> problems = new ArrayList<>(lackingCopies(state));
       List<String> silent = new ArrayList<>();
+      Set<String> flaws = new TreeSet<>();
       long leftovers = 0;
       for (var asked : ask(state).entrySet()) {
         String node = asked.getKey();
         try {
           CheckReply reply = Calls.await(asked.getValue());
           reply.getProblemsList().forEach(problem -> problems.add(node + ": " + problem));
+          flaws.addAll(reply.getFlawsList());
           leftovers += reply.getLeftoverFiles();
         } catch (SeqshardException e) {
           silent.add(node);
@@ -56,6 +60,7 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
           }
         }
       }
+      problems.addAll(flaws);
       List<Range> ranges = state.ranges();
       return new Report(
           state.version(),

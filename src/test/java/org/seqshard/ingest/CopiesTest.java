@@ -3,6 +3,7 @@ package org.seqshard.ingest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,13 +18,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.upkeep.ClusterCheck;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.Range;
@@ -150,6 +154,59 @@ class CopiesTest {
 
       assertEquals(ErrorCode.UPLOAD_LOST, failure.code());
       assertEquals(2, fresh.load(COHORT.samples(1, 2)).version());
+    }
+  }
+
+  @Test
+  void backupOfMoreRecordsThanOneCommandHoldsIsRestored() throws IOException {
+    try (var old = new LoadCluster(folder.resolve("old"), 2);
+        var fresh = new LoadCluster(folder.resolve("fresh"), 2)) {
+      old.load(COHORT.samples(0, 1));
+      var image = old.catalog.state().toImage().toBuilder();
+      for (int id = 1; id <= 2_200; id++) {
+        image.addSamples(
+            image.getSamples(0).toBuilder()
+                .setId(id)
+                .setName("more" + id)
+                .putAttributes("notes", "x".repeat(16_000)));
+      }
+      old.catalog.replace(CatalogState.of(image.build()));
+      var backup = new ByteArrayOutputStream();
+      old.backups().write(Optional.empty(), Set.of(), backup);
+      fresh.catalog.beforeSubmit =
+          command -> {
+            assertTrue(command.build().getSerializedSize() <= Seat.MAX_COMMAND_BYTES);
+            if (command.hasRestoreVersion()) {
+              assertEquals(List.of(), fresh.catalog.state().dataset().samples());
+              throw new SeqshardException(ErrorCode.NO_QUORUM, "The voters are gone.");
+            }
+          };
+      assertThrows(
+          SeqshardException.class,
+          () -> fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray())));
+      assertEquals(0, fresh.catalog.state().samples().size());
+      fresh.catalog.beforeSubmit = _ -> {};
+
+      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+
+      assertTrue(old.catalog.state().samples().equals(fresh.catalog.state().samples()));
+    }
+  }
+
+  @Test
+  void checkNamesTracksThatWereStoredWithTooSmallAHalo() {
+    try (var cluster = new LoadCluster(folder, 2)) {
+      cluster.load(COHORT.samples(0, 1));
+      var check =
+          new ClusterCheck(
+              cluster.catalog.at(cluster.nodes.getFirst().name), cluster.nodes.getFirst().peers);
+      assertEquals(List.of(), check.run().problems());
+      var image = cluster.catalog.state().toImage().toBuilder();
+      image.getHeadBuilder().getSettingsBuilder().setHalo(5_000);
+
+      cluster.catalog.replace(CatalogState.of(image.build()));
+
+      assertEquals(COHORT.sample(0).tracks().size(), check.run().problems().size());
     }
   }
 }

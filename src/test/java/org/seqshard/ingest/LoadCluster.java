@@ -73,6 +73,7 @@ import org.seqshard.query.shard.ShardService;
 import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.tools.reference.Reference;
 import org.seqshard.upkeep.Backups;
+import org.seqshard.upkeep.CheckService;
 import org.seqshard.wire.Field;
 import org.seqshard.wire.Fit;
 import org.seqshard.wire.IngestGrpc;
@@ -155,6 +156,7 @@ public final class LoadCluster implements AutoCloseable {
               List.of(
                   loads.service(),
                   new FileService(copy, store),
+                  new CheckService(view, store),
                   shard,
                   gateway.partialSumService()));
     }

@@ -2,17 +2,23 @@ package org.seqshard.cluster.catalog;
 
 import static org.seqshard.cluster.catalog.Draft.require;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.CatalogState.Layout;
+import org.seqshard.cluster.catalog.CatalogState.Samples;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.BuildRecord;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.ConfirmChange;
 import org.seqshard.wire.PurgeBasis;
+import org.seqshard.wire.RestoreSamples;
 import org.seqshard.wire.RestoreVersion;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.VersionRecord;
@@ -29,6 +35,7 @@ final class Builds {
         running.getBuilder().getNode());
     require(
         draft.isRunning(begin.getBuilder()), "%s has not joined.", begin.getBuilder().getNode());
+    dropUnrestored(draft);
     long work = running.getWork() == 0 ? draft.head.getIndex() : running.getWork();
     draft.head.setBuild(
         BuildRecord.newBuilder()
@@ -52,7 +59,21 @@ final class Builds {
   static void end(Draft draft, long build) {
     if (draft.head.getBuild().getId() == build) {
       draft.head.clearBuild();
+      dropUnrestored(draft);
     }
+  }
+
+  private static void dropUnrestored(Draft draft) {
+    if (draft.head.getVersion() == 0 && !draft.samples.records().isEmpty()) {
+      draft.samples = Samples.of(List.of());
+    }
+  }
+
+  static void confirm(Draft draft, ConfirmChange confirm) {
+    if (confirm.getPurge()) {
+      draft.head.setIdlePurges(draft.head.getIdlePurges() + 1);
+    }
+    draft.startEpoch();
   }
 
   static void commit(Draft draft, Command command, long millis) {
@@ -61,6 +82,13 @@ final class Builds {
         commit.getPurge() || commit.getNewRangesCount() + commit.getAdditionsCount() > 0;
     if (changesFiles || commit.getBuild() != 0) {
       finishBuild(draft, commit.getBuild());
+    }
+    if (commit.getMigration()
+        && commit.getDroppedSectionsCount() > 0
+        && draft.follows(Rules.FORMAT_3)) {
+      require(draft.layout.released(), "The migration has ended.");
+      RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
+      return;
     }
     if (commit.getMigration()) {
       draft.layout = Layout.of(List.of());
@@ -113,6 +141,13 @@ final class Builds {
 
   private static void revise(
       Draft draft, List<Integer> ended, List<SampleRecord> started, long millis) {
+    if (draft.follows(Rules.FORMAT_3)) {
+      int uncounted = Losses.uncounted(draft.head, draft.samples.records());
+      draft
+          .head
+          .setUnpurgedSamples(Math.max(draft.head.getUnpurgedSamples(), uncounted))
+          .setCountsAllLosses(true);
+    }
     long version = draft.head.getVersion() + 1;
     List<SampleRecord> records = changeRecords(draft.samples.records(), ended, started, version);
     Predicate<SampleRecord> ending = record -> record.getUntilVersion() == version;
@@ -124,9 +159,29 @@ final class Builds {
     publish(draft, version, records, millis);
   }
 
+  static void restoreSamples(Draft draft, RestoreSamples some) {
+    requireBuild(draft, some.getBuild());
+    requireEmpty(draft);
+    require(
+        some.getSamplesList().stream().allMatch(record -> record.getFromVersion() > 0),
+        "Version 0 has no samples.");
+    draft.head.setCountsAllLosses(true);
+    draft.samples =
+        Samples.of(
+            ImmutableList.copyOf(Iterables.concat(draft.samples.records(), some.getSamplesList())));
+  }
+
+  private static void requireEmpty(Draft draft) {
+    require(draft.head.getVersion() == 0, "A backup can only be restored into an empty cluster.");
+  }
+
   static void restore(Draft draft, RestoreVersion restore, long millis) {
     finishBuild(draft, restore.getBuild());
-    require(draft.head.getVersion() == 0, "A backup can only be restored into an empty cluster.");
+    requireEmpty(draft);
+    require(
+        draft.samples.records().size() == restore.getEarlierSamples(),
+        "The retained versions were changed during the restore. Run it again.");
+    draft.head.setCountsAllLosses(draft.follows(Rules.FORMAT_3));
     int minCopies = draft.head.getSettings().getMinCopies();
     draft
         .head
@@ -140,7 +195,7 @@ final class Builds {
     RangeChanges.create(draft, restore.getRangesList());
     long version = restore.getVersion();
     List<SampleRecord> shown =
-        restore.getSamplesList().stream()
+        Stream.concat(draft.samples.records().stream(), restore.getSamplesList().stream())
             .filter(r -> r.getFromVersion() <= version)
             .filter(r -> r.getUntilVersion() == 0 || version < r.getUntilVersion())
             .map(r -> r.toBuilder().clearUntilVersion().build())
@@ -152,11 +207,15 @@ final class Builds {
   }
 
   private static void finishBuild(Draft draft, long build) {
+    requireBuild(draft, build);
+    draft.head.clearBuild();
+  }
+
+  private static void requireBuild(Draft draft, long build) {
     require(
         draft.head.getBuild().hasBuilder() && draft.head.getBuild().getId() == build,
         "Build %d is no longer registered.",
         build);
-    draft.head.clearBuild();
   }
 
   private static List<SampleRecord> changeRecords(

@@ -10,6 +10,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.util.HashSet;
 import java.util.List;
@@ -233,13 +234,17 @@ public final class CatalogState {
     return samples.records();
   }
 
-  /**
-   * How many samples have lost something that a purge would erase. Release 0.1.0 counted only lost
-   * text, so the retained records are asked too.
-   */
+  /** How many samples have, or may have, lost something that a purge would erase. */
   public int unpurgedSamples() {
-    return Math.max(
-        head.getUnpurgedSamples(), Losses.count(samples(), r -> r.getUntilVersion() > 0));
+    return Ints.max(
+        head.getUnpurgedSamples(),
+        Losses.uncounted(head, samples()),
+        Losses.count(samples(), r -> r.getUntilVersion() > 0));
+  }
+
+  /** Rises with every purge. What was staged under a lower one may be of a purged sample. */
+  public long purgeStamp() {
+    return head.getPurgedVersion() + head.getIdlePurges();
   }
 
   public int nextSampleId() {

@@ -64,6 +64,7 @@ final class Draft {
       case END_BUILD -> Builds.end(this, command.getEndBuild().getBuild());
       case COMMIT_VERSION -> Builds.commit(this, command, millis);
       case RESTORE_VERSION -> Builds.restore(this, command.getRestoreVersion(), millis);
+      case RESTORE_SAMPLES -> Builds.restoreSamples(this, command.getRestoreSamples());
       case REPLACE_FILES -> RangeChanges.replaceFiles(this, command.getReplaceFiles());
       case SPLIT_RANGE -> RangeChanges.split(this, command.getSplitRange());
       case ADD_REPLICA -> RangeChanges.addReplica(this, command.getAddReplica());
@@ -75,7 +76,7 @@ final class Draft {
       case UNPIN_VERSION -> Retention.unpin(this, command.getUnpinVersion());
       case KEEP_VERSIONS -> Retention.keep(this, command.getKeepVersions(), command.getKeepDays());
       case RETAIN_VERSIONS -> Retention.change(this, command.getRetainVersions());
-      case CONFIRM_CHANGE -> startEpoch();
+      case CONFIRM_CHANGE -> Builds.confirm(this, command.getConfirmChange());
       case SETTLE_CHANGE -> Outcomes.settle(this, command.getSettleChange());
       case RAISE_FENCE -> head.setFence(Math.max(head.getFence(), command.getRaiseFence()));
       case FILLER -> throw conflict("A filler changes nothing.");

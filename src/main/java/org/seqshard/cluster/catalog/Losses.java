@@ -6,11 +6,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import org.seqshard.wire.CatalogHeadOrBuilder;
 import org.seqshard.wire.SampleRecord;
 
 /** Finds what samples have lost from one record to the next, which a purge must erase. */
-final class Losses {
+public final class Losses {
   private Losses() {}
+
+  /**
+   * How many samples may have lost a track that nobody counted. Release 0.1.0 counted only lost
+   * text, and the records that would tell may have ended, so any sample that was ever edited may.
+   */
+  static int uncounted(CatalogHeadOrBuilder head, List<SampleRecord> records) {
+    return head.getCountsAllLosses() || head.getPurgedVersion() > 0 ? 0 : edited(records);
+  }
+
+  public static int edited(List<SampleRecord> records) {
+    return (int)
+        records.stream()
+            .filter(record -> record.getFromVersion() > record.getAddedVersion())
+            .mapToInt(SampleRecord::getId)
+            .distinct()
+            .count();
+  }
 
   /** How many samples lack something in the newest version that the ended records show. */
   static int count(List<SampleRecord> records, Predicate<SampleRecord> ended) {

@@ -1,14 +1,18 @@
 package org.seqshard.ingest.purge;
 
 import java.time.Duration;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Section;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,17 +21,70 @@ import org.slf4j.LoggerFactory;
  * anew, but from all retained versions. One catalog entry swaps the files, so after a crash at any
  * step the old ones still stand and it starts again.
  */
-public record Migration(Catalog catalog, BuildRunner builds, BuildTurns turns) {
+public final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
-  /** Every node calls this again and again, and the catalog's leader acts. */
+  /**
+   * The entries of the suffix array are on the disk twice before the commit: staged, and sorted.
+   */
+  private static final int AMPLE_COPIES = 3;
+
+  private static final int CLEAN_UP_SECONDS = 90;
+
+  private final Catalog catalog;
+  private final BuildRunner builds;
+  private final BuildTurns turns;
+  private final Purge purge;
+  private final LongSupplier freeBytes;
+  private boolean failedBefore;
+
+  /** The supplier tells of this node's disk. */
+  public Migration(
+      Catalog catalog, BuildRunner builds, BuildTurns turns, Purge purge, LongSupplier freeBytes) {
+    this.catalog = catalog;
+    this.builds = builds;
+    this.turns = turns;
+    this.purge = purge;
+    this.freeBytes = freeBytes;
+  }
+
+  /** Every node calls this again and again, from one thread, and the catalog's leader acts. */
   public void runIfDue() {
     if (catalog.isLeader() && catalog.current().awaitsMigration()) {
+      if (failedBefore || isShortOfRoom()) {
+        makeRoom();
+      }
       try (BuildTurns.Turn turn = turns.take()) {
         var _ = turn.keepTrying(() -> rebuild(turn));
+      } catch (RuntimeException e) {
+        failedBefore = true;
+        throw e;
       }
     }
+  }
+
+  private boolean isShortOfRoom() {
+    long held =
+        catalog.current().ranges().stream()
+            .filter(range -> range.getReplicasList().contains(catalog.self().getNode()))
+            .mapToLong(Ranges::bytes)
+            .sum();
+    return freeBytes.getAsLong() < AMPLE_COPIES * held;
+  }
+
+  /**
+   * The old suffix array is most of the index, and nothing reads it again: the new one is made from
+   * the bins. The wait for clean-up also frees what a failed try has left.
+   */
+  private void makeRoom() {
+    Set<Section> sections = Ranges.bySection(catalog.current().ranges()).keySet();
+    if (!sections.isEmpty()) {
+      LOG.info("Deleting the suffix array of the earlier release, to make room for the new one.");
+      Tries.commit(
+          catalog, CommitVersion.newBuilder().setMigration(true).addAllDroppedSections(sections));
+    }
+    var _ = purge.verify(CLEAN_UP_SECONDS);
   }
 
   private long rebuild(BuildTurns.Turn turn) {

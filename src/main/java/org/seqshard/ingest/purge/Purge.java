@@ -17,6 +17,7 @@ import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.ConfirmChange;
 import org.seqshard.wire.PurgeBasis;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
@@ -37,7 +38,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
         open.make(() -> new Erasure(open, endPins, spareLater).run(), made -> made);
     CatalogState state = catalog.current();
     return new PurgeReport(
-        outcome.getVersion(), outcome.getEndedVersionsList(), sweep(state, waitSeconds));
+        outcome.getVersion(), outcome.getEndedVersionsList(), sweep(state, waitSeconds, true));
   }
 
   public PurgeReport verify(int waitSeconds) {
@@ -54,7 +55,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
               + unpurged
               + ".");
     }
-    problems.addAll(sweep(state, waitSeconds));
+    problems.addAll(sweep(state, waitSeconds, false));
     return new PurgeReport(state.version(), List.of(), problems);
   }
 
@@ -106,7 +107,12 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
       try (StateHold hold = catalog.hold()) {
         CatalogState parent = hold.state();
         if (!needed) {
-          return open.confirm(parent, parent.version());
+          var confirm =
+              ConfirmChange.newBuilder()
+                  .setParentVersion(parent.version())
+                  .setVersion(parent.version())
+                  .setPurge(true);
+          return open.submit(Command.newBuilder().setConfirmChange(confirm));
         }
         requireNoPins(parent, endPins);
         var commit = builds.rebuild(turn, parent, basis.getVersion()).toBuilder();
@@ -130,8 +136,13 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
   }
 
   /** Returns what still stands in the way. */
-  private List<String> sweep(CatalogState state, int waitSeconds) {
-    var task = SweepTask.newBuilder().setWaitSeconds(waitSeconds).setIndex(state.index()).build();
+  private List<String> sweep(CatalogState state, int waitSeconds, boolean purge) {
+    var task =
+        SweepTask.newBuilder()
+            .setWaitSeconds(waitSeconds)
+            .setIndex(state.index())
+            .setPurge(purge)
+            .build();
     return InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, task))
         .stream()
         .flatMap(Optional::stream)
@@ -143,7 +154,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
       SweepResult left = calls.call(node, stub -> stub.sweep(task));
       if (left.getOldFiles() > 0) {
         return Optional.of(
-            "%s still has %d old files, which a query or a merge may be reading."
+            "%s still has %d old files, which a query or a merge may be reading, or which it has set aside."
                 .formatted(node, left.getOldFiles()));
       }
       return Optional.of(node + " still has records of purged samples in its catalog log.")

@@ -3,7 +3,9 @@ package org.seqshard.ingest.purge;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.apache.commons.io.function.Uncheck;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.common.Disk;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.SweepResult;
@@ -16,7 +18,7 @@ public final class Sweeper {
   private final Catalog catalog;
   private final FileStore store;
   private final Runnable forgetStaged;
-  private long purgedVersion;
+  private long followed;
 
   /** The action drops all that uploads have left on this node, as any may be of a purged sample. */
   public Sweeper(Catalog catalog, FileStore store, Runnable forgetStaged) {
@@ -27,16 +29,19 @@ public final class Sweeper {
 
   /** Forgets what is staged, once for each purge, however late this node hears of it. */
   public synchronized void followPurges() {
-    long newest = catalog.current().head().getPurgedVersion();
-    if (newest > purgedVersion) {
+    long newest = catalog.current().purgeStamp();
+    if (newest > followed) {
       forgetStaged.run();
-      purgedVersion = newest;
+      followed = newest;
     }
   }
 
   public SweepResult run(SweepTask task) {
     var _ = catalog.awaitIndex(task.getIndex());
     followPurges();
+    if (task.getPurge()) {
+      Uncheck.run(() -> Disk.delete(store.setAsideFolder()));
+    }
     // Listed once, so that the files of later loads and merges cannot keep the count above zero.
     Set<String> old = new HashSet<>(store.names());
     for (int waited = 0; ; waited++) {
@@ -47,7 +52,9 @@ public final class Sweeper {
       boolean records = catalog.holdsPurgedRecords();
       if ((old.isEmpty() && !records) || waited >= task.getWaitSeconds()) {
         store.unmapDeleted();
-        return SweepResult.newBuilder().setOldFiles(old.size()).setOldRecords(records).build();
+        String[] setAside = store.setAsideFolder().toFile().list();
+        int left = old.size() + (setAside == null ? 0 : setAside.length);
+        return SweepResult.newBuilder().setOldFiles(left).setOldRecords(records).build();
       }
       Tries.pause(LOOK_EVERY);
     }

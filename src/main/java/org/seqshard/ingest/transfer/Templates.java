@@ -41,7 +41,7 @@ public final class Templates {
   static final long MOST_LASTING_BYTES = 2L << 30;
   private static final int MOST_LASTING = 16;
 
-  /** Lies beside a template that lasts, and holds the version of the last purge before it. */
+  /** Lies beside a template that lasts, and holds the stamp of the last purge before it. */
   private static final String NOTE = "purged";
 
   private final InstantSource clock;
@@ -96,7 +96,7 @@ public final class Templates {
     }
   }
 
-  /** With its complement, since a version that damage has raised would outlive every purge. */
+  /** With its complement, since a stamp that damage has raised would outlive every purge. */
   private static byte[] noteOf(long purged) {
     return Bytes.concat(Longs.toByteArray(purged), Longs.toByteArray(~purged));
   }
@@ -118,7 +118,7 @@ public final class Templates {
   /**
    * Takes over the workspace, which holds the file.
    *
-   * @param purged the version of the last purge before the template was first sent
+   * @param purged the stamp of the last purge before the template was first sent
    */
   public void add(FileRef file, Workspace workspace, long purged) {
     add(new Kept(file, workspace, purged, clock.instant()));
@@ -161,7 +161,7 @@ public final class Templates {
         .toList();
   }
 
-  /** The version of the last purge before the template was first sent; 0 if it is not here. */
+  /** The stamp of the last purge before the template was first sent; 0 if it is not here. */
   public long purgedBefore(String name) {
     Kept found = kept.get(name);
     return found == null ? 0 : found.purged;
@@ -207,7 +207,7 @@ public final class Templates {
     return parts;
   }
 
-  /** Discards those that were first sent before the purge of this version. */
+  /** Discards those that were first sent before the purge of this stamp. */
   public void discardBefore(long purged) {
     discardIf(template -> template.purged < purged);
   }

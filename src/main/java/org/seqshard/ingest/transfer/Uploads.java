@@ -112,7 +112,7 @@ public final class Uploads {
     }
   }
 
-  /** Discards all uploads, and the templates from before the purge of this version. */
+  /** Discards all uploads, and the templates from before the purge of this stamp. */
   public void followPurge(long purged) {
     kept.keySet().forEach(this::discard);
     templates.discardBefore(purged);

@@ -155,7 +155,7 @@ public final class SecondCopies implements AutoCloseable {
 
   /** Copies one node's uploads to this one. */
   public void receive(UploadList list) {
-    long purged = catalog.current().head().getPurgedVersion();
+    long purged = catalog.current().purgeStamp();
     List<String> from = List.of(list.getUploads(0).getNode());
     try {
       list.getUploadsList().stream()
@@ -169,7 +169,7 @@ public final class SecondCopies implements AutoCloseable {
         }
       }
     } finally {
-      long newest = catalog.current().head().getPurgedVersion();
+      long newest = catalog.current().purgeStamp();
       if (newest != purged) {
         uploads.followPurge(newest);
       }

@@ -61,13 +61,13 @@ public record TemplateExchange(
 
   /** A client that named a later one would have its template outlive purges. */
   private long atMostLastPurge(long purged) {
-    return Math.min(purged, catalog.current().head().getPurgedVersion());
+    return Math.min(purged, catalog.current().purgeStamp());
   }
 
   private TemplateReceipt take(long purged, long room, Supplier<String> transfer) {
     requireNoPurgeSince(purged);
     String name = seconds.whileTemplateArrives(room, transfer);
-    templates.discardBefore(catalog.current().head().getPurgedVersion());
+    templates.discardBefore(catalog.current().purgeStamp());
     requireNoPurgeSince(purged);
     return new TemplateReceipt(name, purged);
   }
@@ -85,7 +85,7 @@ public record TemplateExchange(
   }
 
   public List<KeptTemplate> kept() {
-    return templates.lasting(catalog.current().head().getPurgedVersion());
+    return templates.lasting(catalog.current().purgeStamp());
   }
 
   /** Up to so many bytes of a template's words. */
@@ -96,7 +96,7 @@ public record TemplateExchange(
   }
 
   private void requireNoPurgeSince(long purged) {
-    if (catalog.current().head().getPurgedVersion() > purged) {
+    if (catalog.current().purgeStamp() > purged) {
       throw new SeqshardException(
           ErrorCode.CONFLICT, "A purge has come since this template was made. Make a new one.");
     }

@@ -46,7 +46,13 @@ final class BackupCommand implements Callable<Integer> {
       Call call =
           Call.post("/v1/backup", new BackupRequest(writer.soundFiles())).with("version", version);
       try (Answer answer = client.send(call)) {
-        BackupFolder.Label label = writer.receive(answer.body());
+        BackupFolder.Received received = writer.receive(answer.body());
+        if (!received.purged()) {
+          System.err.println(
+              "The backup may also hold data that its version does not show, such as removed samples."
+                  + " To be rid of that, purge, and then update the backup to the newest version.");
+        }
+        BackupFolder.Label label = received.label();
         System.out.printf("%,d samples, %,d bytes%n", label.samples(), label.bytes());
         System.out.println("version " + label.version());
       } catch (IOException e) {

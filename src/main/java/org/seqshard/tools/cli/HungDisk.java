@@ -24,7 +24,10 @@ final class HungDisk {
   private HungDisk() {}
 
   static void watch(Path folder, OwnDisk own, Runnable hangUp) throws IOException {
-    var disk = DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS);
+    watch(DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS), folder, own, hangUp);
+  }
+
+  static void watch(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp) {
     Thread.ofPlatform()
         .daemon()
         .name("disk-watch")

@@ -4,24 +4,34 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.sheet.SampleSheet;
 import org.seqshard.ingest.LoadCluster;
 import org.seqshard.ingest.LoadCluster.Node;
+import org.seqshard.ingest.build.Tries;
 import org.seqshard.upkeep.BackupFolder;
 import org.seqshard.upkeep.Backups;
+import org.seqshard.wire.FileRef;
+import org.seqshard.wire.RangeKind;
 
 /** Nodes die while they rewrite the files of release 0.1.0. The first node leads. */
 class MigrationCrashTest {
@@ -67,6 +77,40 @@ class MigrationCrashTest {
       cluster.assertTwoLiveCopies();
       cluster.assertHoldsExactly(samples);
       assertFalse(cluster.load(samples).changed());
+    }
+  }
+
+  @Test
+  void migrationThatFailsGivesUpTheOldSuffixArrayForRoom(@TempDir Path folder) throws IOException {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      // Stands for disks that cannot hold the old suffix array beside the new one.
+      cluster.catalog.beforeSubmit =
+          command -> {
+            CatalogState state = cluster.catalog.state();
+            if (command.getCommitVersion().getNewRangesCount() > 0
+                && !state.ranges(RangeKind.SUFFIX_RANGE).isEmpty()) {
+              throw new Tries.Final(ErrorCode.UNAVAILABLE, "No space left on device");
+            }
+          };
+      restore(cluster, cluster.nodes.getLast());
+
+      assertTrue(
+          Patience.await(
+              LIMIT, () -> cluster.catalog.state().ranges(RangeKind.SUFFIX_RANGE).isEmpty()));
+      Set<String> bins =
+          cluster.catalog.state().ranges().stream()
+              .flatMap(range -> range.getFilesList().stream())
+              .map(FileRef::getName)
+              .collect(Collectors.toSet());
+      // The build waits for the last of these to go, so none is a file of its own.
+      Map<Node, List<String>> listed = Maps.toMap(cluster.nodes, node -> node.store.names());
+      listed.forEach(
+          (node, names) ->
+              names.stream().filter(name -> !bins.contains(name)).forEach(node.store::delete));
+
+      assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
+      cluster.assertHoldsExactly(
+          SampleSheet.read(STORED.resolve("inputs/version-4.tsv")).samples());
     }
   }
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -23,17 +25,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
+import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.ingest.LoadCluster;
 import org.seqshard.ingest.Loads;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PinVersion;
+import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
 
 class PurgeTest {
@@ -112,13 +119,60 @@ class PurgeTest {
   }
 
   @Test
-  void purgeWithNothingToDoKeepsUploads() {
+  void purgeWithNothingToRebuildDropsUploadsTemplatesAndFilesSetAside() throws IOException {
     purge(false);
+    LoadCluster.Node node = cluster.nodes.getFirst();
     Change staged = cluster.upload(COHORT.samples(3, 4));
+    String template =
+        loads
+            .templates()
+            .upload(new ByteArrayInputStream(new byte[64]), Optional.empty())
+            .template();
+    assertEquals(8, loads.templates().piece(template, 0, 8).length);
+    cleanUp();
+    Files.createFile(Files.createDirectory(node.store.setAsideFolder()).resolve("file"));
+    assertEquals(1, loads.verifyPurge(0).problems().size());
 
+    assertEquals(new PurgeReport(3, List.of(), List.of()), purge(false));
+
+    assertThrows(SeqshardException.class, () -> loads.templates().piece(template, 0, 8));
+    assertThrows(SeqshardException.class, () -> cluster.commit(staged));
+    assertFalse(Files.exists(node.store.setAsideFolder()));
+  }
+
+  /** Its count lacks the replaced track, and no retained record shows that any more. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeRebuildsAClusterOfTheFirstReleaseThatHasEditedASample(boolean changedSince) {
+    var image = cluster.catalog.state().toImage().toBuilder();
+    var live = image.getSamplesList().stream().filter(r -> r.getUntilVersion() == 0).toList();
+    image.clearSamples().addAllSamples(live).getSamplesBuilder(0).setFromVersion(2);
+    image.getHeadBuilder().clearUnpurgedSamples().clearCountsAllLosses();
+    cluster.catalog.replace(CatalogState.of(image.build()));
+    if (changedSince) {
+      cluster.load(COHORT.samples(3, 4));
+    }
+
+    assertFalse(purge(false).endedVersions().isEmpty());
     assertEquals(List.of(), purge(false).endedVersions());
+  }
 
-    assertEquals(4, cluster.commit(staged).version());
+  @Test
+  @ExpectedToFail("journal/bugs/backup-holds-removed-samples.md")
+  void backupHasNoDirectoryOfARemovedSample() throws IOException {
+    var backup = new ByteArrayOutputStream();
+    cluster.backups().write(Optional.empty(), Set.of(), backup);
+
+    var manifest =
+        BackupManifest.parseDelimitedFrom(new ByteArrayInputStream(backup.toByteArray()));
+    for (Range range : manifest.getRangesList()) {
+      var holder =
+          cluster.nodes.stream()
+              .filter(n -> range.getFilesList().stream().allMatch(n.store::holds))
+              .findAny()
+              .orElseThrow();
+      assertFalse(DirectoryFiles.list(holder.store.open(range.getFilesList())).containsKey(2));
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,82 @@
+package org.seqshard.tools.cli;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.net.OwnDisk;
+import org.seqshard.index.store.DiskWatch;
+
+class HungDiskTest {
+  @TempDir Path folder;
+
+  /** A process whose probe is a pipe that nobody reads, and so hangs. */
+  static final class Victim {
+    private Victim() {}
+
+    @SuppressWarnings("restricted")
+    public static void main(String[] arguments) throws Throwable {
+      Path probe = Path.of(arguments[0]);
+      // Like a wait for a mapped page, a critical call keeps the JVM from its next safepoint.
+      boolean reading = arguments[1].equals("read");
+      var linker = Linker.nativeLinker();
+      MethodHandle sleep =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("sleep"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT),
+              reading ? new Linker.Option[] {Linker.Option.critical(false)} : new Linker.Option[0]);
+      var _ = (int) sleep.invokeExact(0);
+      var _ =
+          Executors.newSingleThreadScheduledExecutor()
+              .scheduleWithFixedDelay(System::gc, 0, 100, TimeUnit.MILLISECONDS);
+      HungDisk.watch(DiskWatch.of(probe, 2), probe, new OwnDisk(), () -> {});
+      System.out.println();
+      var _ = (int) sleep.invokeExact(300);
+    }
+  }
+
+  @Test
+  void nodeEndsIfAWriteHangs() throws IOException, InterruptedException {
+    assertEnds("write", 120);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/kb9-hung-read-keeps-node-alive.md")
+  void nodeEndsIfAReadHangs() throws IOException, InterruptedException {
+    assertEnds("read", 8);
+  }
+
+  private void assertEnds(String hanging, int seconds) throws IOException, InterruptedException {
+    String probe = folder.resolve("probe").toString();
+    assertEquals(0, new ProcessBuilder("mkfifo", probe).start().waitFor());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process victim =
+        new ProcessBuilder(
+                java,
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Victim.class.getName(),
+                probe,
+                hanging)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      assertEquals('\n', victim.getInputStream().read());
+      assertTrue(victim.waitFor(seconds, TimeUnit.SECONDS));
+      assertEquals(ExitCode.FAILED, victim.exitValue());
+    } finally {
+      victim.destroyForcibly();
+    }
+  }
+}
