@@ -22,6 +22,7 @@ import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.sql.run.Execution;
 import org.seqshard.query.sql.run.Program;
+import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.ScanSpec;
 import org.seqshard.query.sql.scan.ScanText;
@@ -73,6 +74,7 @@ final class Explanation implements Program {
       case Filter filter -> "Filter " + filter.getCondition();
       case Join join ->
           "Hash join (" + join.getJoinType().lowerName + ") on " + join.getCondition();
+      case OnceRel once -> "Run once for all readers, as table " + once.number();
       case Correlate _ -> "For each row of the first input, run the second";
       case Aggregate groups ->
           "Group by "

@@ -8,8 +8,11 @@ import org.seqshard.common.columns.Heading;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.sql.language.Frontend;
 import org.seqshard.query.sql.language.Statement;
+import org.seqshard.query.sql.rewrite.DropUnseenSorts;
 import org.seqshard.query.sql.rewrite.LocusCheck;
+import org.seqshard.query.sql.rewrite.Metadata;
 import org.seqshard.query.sql.rewrite.NameCheck;
+import org.seqshard.query.sql.rewrite.ReadOnce;
 import org.seqshard.query.sql.rewrite.RefuseUnpushed;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.rewrite.Slots;
@@ -31,13 +34,13 @@ record Plan(
     List<ScanSpec> scans,
     Program program) {
 
-  static Plan of(Shape shape, boolean pushdown) {
-    Statement statement = Frontend.analyze(shape);
+  static Plan of(Shape shape, boolean pushdown, Runnable checkpoint) {
+    Statement statement = Frontend.analyze(shape, Metadata::new, checkpoint);
     var slots = new Slots(statement.operators().getCluster(), shape.values().size());
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
     var rewriter = new Rewriter(slots, pushdown);
     List<Rewriter.Rewritten> parts = new ArrayList<>();
-    parts.add(rewriter.rewrite(statement.operators()));
+    parts.add(rewriter.rewrite(DropUnseenSorts.in(ReadOnce.whereNeeded(statement.operators()))));
     while (parts.size() <= slots.feeds().size()) {
       parts.add(rewriter.rewrite(slots.feeds().get(parts.size() - 1)));
     }

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -50,18 +49,6 @@ public final class Sql {
           .executor(Runnable::run)
           .build();
 
-  /** Planned outside the cache's locks, where a slow shape would hold up others. */
-  private final class LazyPlan {
-    private @Nullable Plan plan;
-
-    synchronized Plan get(Shape shape) {
-      if (plan == null) {
-        plan = Plan.of(shape, mode == Mode.CLUSTER);
-      }
-      return plan;
-    }
-  }
-
   public Sql(Mode mode) {
     this(mode, MemoryBudget.OF_HEAP);
   }
@@ -80,7 +67,7 @@ public final class Sql {
               .formatted(Query.MAX_CHARS, Query.MAX_MOTIFS));
     }
     Shape shape = Shape.of(query.text());
-    Plan plan = plan(shape);
+    Plan plan = plan(shape, cancellation);
     List<List<String>> motifRows =
         Lists.transform(query.motifs(), motif -> List.of(motif.name(), motif.letters()));
     var execution =
@@ -91,12 +78,14 @@ public final class Sql {
 
   /** Loads Calcite and plans the usual queries, so that the first user does not wait for it. */
   public void warmUp() {
-    USUAL_QUERIES.forEach(query -> plan(Shape.of(query)));
+    USUAL_QUERIES.forEach(query -> plan(Shape.of(query), new Cancellation()));
   }
 
-  Plan plan(Shape shape) {
+  Plan plan(Shape shape, Cancellation cancellation) {
     try {
-      return plans.get(shape.form(), _ -> new LazyPlan()).get(shape);
+      return plans
+          .get(shape.form(), _ -> new LazyPlan())
+          .get(checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, checkpoint), cancellation);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       for (Throwable link : Throwables.getCausalChain(e)) {
         if (link instanceof SeqshardException known) {

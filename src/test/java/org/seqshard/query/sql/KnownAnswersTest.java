@@ -146,6 +146,11 @@ class KnownAnswersTest {
           SELECT x, y FROM (VALUES 'a', NULL, 'Ab') AS a(x) LEFT JOIN (SELECT 'Ab' AS y FROM samples) ON x = y => Ab Ab; Ab Ab; a null; null null
           """)
   void bothModesGiveTheKnownAnswer(String query, String rows) {
+    assertBothModesGive(query, rows);
+  }
+
+  /** The rows are sorted as text, with "; " between them. */
+  static void assertBothModesGive(String query, String rows) {
     List<String> expected = List.of(rows.split("; "));
     assertEquals(expected, Answers.sorted(Answers.UNPUSHED, query, TWO_SAMPLES));
     assertEquals(expected, Answers.sorted(Answers.PUSHED, query, new ScanInterpreter(TWO_SAMPLES)));

@@ -8,9 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -85,7 +89,9 @@ class PlannerTest {
     String second =
         around.formatted(CENSUS.formatted("'AA', 'CC',\n'GGA'", 0, "peak", "old")) + " -- again";
 
-    assertSame(Answers.PUSHED.plan(Shape.of(first)), Answers.PUSHED.plan(Shape.of(second)));
+    assertSame(
+        Answers.PUSHED.plan(Shape.of(first), new Cancellation()),
+        Answers.PUSHED.plan(Shape.of(second), new Cancellation()));
     assertEquals(
         Answers.sorted(new Sql(Sql.Mode.REFERENCE), second, REFERENCE),
         Answers.sorted(Answers.PUSHED, second, engine));
@@ -160,6 +166,77 @@ class PlannerTest {
         5,
         Answers.lines(sql, "SELECT * FROM " + MANY_ROWS + " ORDER BY locus LIMIT 5", engine)
             .size());
+  }
+
+  /**
+   * Each keeps some 200 texts of 5,000 letters, of which the first rows or the groups show nothing.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(length(s)) FROM (SELECT max(long || chrom_start) AS s FROM %s GROUP BY chrom_start)",
+        "SELECT length(string_agg(long, '')) FROM %s",
+        "SELECT string_agg(chrom, '') OVER (ORDER BY locus ROWS UNBOUNDED PRECEDING) FROM %s, (VALUES 1, 2, 3, 4)",
+        "SELECT s FROM (SELECT chrom AS s FROM regions, (VALUES 1, 2) UNION ALL SELECT long || chrom_start FROM %s) ORDER BY length(s) DESC LIMIT 200"
+      })
+  void textThatIsKeptIsCharged(String query) {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(500_000, 1_000_000));
+    String rows =
+        "regions, (SELECT max(sample || '%s') AS long FROM samples)".formatted("A".repeat(5000));
+
+    SeqshardException error =
+        assertThrows(
+            SeqshardException.class, () -> Answers.lines(sql, query.formatted(rows), engine));
+    assertTrue(error.getMessage().contains("may hold in memory"), error.getMessage());
+  }
+
+  @Test
+  void cancelledQueryIsNotPlannedAndHarmsNoOther() {
+    var sql = new Sql(Sql.Mode.CLUSTER);
+    Shape shape = Shape.of("SELECT count(*) FROM samples");
+    var cancelled = new Cancellation();
+    cancelled.cancel(ErrorCode.DEADLINE_EXCEEDED, "Too late.");
+
+    assertEquals(
+        ErrorCode.DEADLINE_EXCEEDED,
+        assertThrows(SeqshardException.class, () -> sql.plan(shape, cancelled)).code());
+    assertEquals(1, sql.plan(shape, new Cancellation()).headings().size());
+  }
+
+  @Test
+  void planningStopsAtItsCheckpoint() {
+    var checks = new AtomicInteger();
+    Runnable checkpoint =
+        () -> {
+          if (checks.incrementAndGet() > 100) {
+            throw new SeqshardException(ErrorCode.CANCELLED, "Enough.");
+          }
+        };
+
+    assertThrows(
+        SeqshardException.class,
+        () -> Plan.of(Shape.of(CENSUS.formatted("'A'", 1, "gene", "lung")), true, checkpoint));
+  }
+
+  @Test
+  void queryThatWaitsForAnothersPlanStopsWhenItIsCancelled() {
+    var lazy = new LazyPlan();
+    var waiter = new Cancellation();
+    Plan plan = Answers.PUSHED.plan(Shape.of("SELECT 1"), new Cancellation());
+
+    Plan made =
+        lazy.get(
+            _ -> {
+              var waiting = CompletableFuture.supplyAsync(() -> lazy.get(_ -> plan, waiter));
+              waiter.cancel(ErrorCode.DEADLINE_EXCEEDED, "Too late.");
+              assertInstanceOf(
+                  SeqshardException.class,
+                  assertThrows(CompletionException.class, waiting::join).getCause());
+              return plan;
+            },
+            new Cancellation());
+
+    assertSame(plan, made);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
@@ -58,7 +59,9 @@ class PostgresAgreesTest {
         if (lines.getLast().equals("false")) {
           List<String> expected = alike(lines.subList(0, lines.size() - 1));
           List<String> ours =
-              alike(Answers.lines(Answers.PUSHED, queries.get(i), new ScanInterpreter(reference)));
+              alike(
+                  Answers.lines(
+                      Answers.PUSHED, queries.get(i), new ScanInterpreter(reference).shuffling(i)));
           compared++;
           if (!ours.equals(expected)) {
             faults.add("%s%n  gave %s%n  for  %s".formatted(queries.get(i), ours, expected));
@@ -66,7 +69,7 @@ class PostgresAgreesTest {
         }
       } catch (SeqshardException e) {
         System.out.println(queries.get(i) + "\n  refused: " + e.getMessage());
-        if (e.code().httpStatus() >= 500 || e.getMessage().contains("name its motifs")) {
+        if (!isDocumented(e)) {
           faults.add(queries.get(i) + "\n  failed: " + e.getMessage());
         }
       }
@@ -75,6 +78,18 @@ class PostgresAgreesTest {
     faults.sort(Comparator.comparingInt(String::length));
     assertEquals("", String.join("\n", faults));
     assertTrue(compared > QUERIES * 0.8, "too many were refused");
+  }
+
+  /** The refusals that the manual gives for queries of these kinds. */
+  private static boolean isDocumented(SeqshardException refusal) {
+    return refusal.code() == ErrorCode.TOO_LARGE
+        || Stream.of(
+                "never meet",
+                "ROLLUP",
+                "need a frame that holds",
+                "name before each column",
+                "could order its ties")
+            .anyMatch(refusal.getMessage()::contains);
   }
 
   /** Sorted, with one spelling of each truth and number. */

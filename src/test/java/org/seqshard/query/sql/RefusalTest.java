@@ -116,6 +116,25 @@ class RefusalTest {
           SELECT (SELECT (SELECT 1 FROM samples s WHERE s.sample = r.sample) FROM regions r GROUP BY ROLLUP(r.sample)) => Put the ROLLUP in a WITH
           SELECT 1 FROM samples a LEFT JOIN samples b ON a.bases IN (SELECT chrom_end FROM regions r WHERE r.sample = b.sample) => only one of its sides
           SELECT bases::(1) FROM samples => column 13: A type must follow
+          SELECT count(*) FROM regions GROUP BY chrom_start // 1000 => There is no "//"
+          SELECT abs(-2147483647 - 1) => too large for its type
+          SELECT -(-2147483647 - 1) => too large for its type
+          SELECT (-9223372036854775807 - 1) / -1 => too large for its type
+          SELECT a, b FROM samples, UNNEST(tags, tracks) t(a, b) => UNNEST takes one list
+          SELECT 1 FROM samples WHERE bases > ALL (SELECT attributes['age'] FROM samples) => compares a number with text
+          SELECT 1 FROM samples WHERE (bases, sample) = ('30', 'S1') => compares a number with text
+          SELECT 1 FROM (SELECT attributes['age'] AS age FROM samples) JOIN (VALUES 31) v(age) USING (age) => compares text with a number
+          SELECT stddev(attributes['age']) FROM samples => text where a number is needed
+          SELECT ('1' || '2') + 1 => text where a number is needed
+          SELECT (SELECT max(score) FROM samples) FROM regions => only columns of an outer query
+          SELECT count(*) OVER (ORDER BY bases / 0.0 RANGE 1 PRECEDING) FROM samples => needs finite keys
+          SELECT 1 FROM (VALUES ('ACGT', 'NGG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND pam = 'NGG' => or the PAM of another
+          SELECT sample FROM matches WHERE motif = 'ACGT' GROUP BY sample HAVING count(DISTINCT mismatches) > 1 => beside the motif
+          SELECT 1 FROM matches WHERE motif = 'ACGT' QUALIFY rank() OVER (ORDER BY mismatches) > 1 => beside the motif
+          SELECT 1 FROM regions a JOIN samples s ON s.sample = a.sample JOIN samples t ON s.sample <> t.sample JOIN regions b ON b.sample = t.sample WHERE overlapping(a.locus, b.locus) => different samples
+          SELECT (SELECT count(*) FROM regions b WHERE b.sample = 'S2' AND overlapping(a.locus, b.locus)) FROM (SELECT * FROM regions WHERE sample = 'S1' LIMIT 3) a => different samples
+          SELECT NOT EXISTS (SELECT 1 FROM regions b WHERE b.sample <> a.sample AND overlapping(a.locus, b.locus)) FROM (SELECT * FROM regions LIMIT 3) a => different samples
+          SELECT overlapping(a.locus, b.locus) FROM regions a JOIN regions b ON a.chrom <> b.chrom => different chroms
           """)
   void mistakeIsExplained(String query, String explanation) {
     for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {

@@ -2,13 +2,16 @@ package org.seqshard.query.sql;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.seqshard.common.Locus;
 import org.seqshard.common.Region;
@@ -45,11 +48,19 @@ final class ScanInterpreter implements LocusEngine {
   int chromLookups;
 
   private final Reference reference;
+  private Consumer<List<?>> order = _ -> {};
 
   private record Pair(Map<Field, Object> left, Map<Field, Object> right) {}
 
   ScanInterpreter(Reference reference) {
     this.reference = reference;
+  }
+
+  /** Has each scan give its rows in a new order, as the ranges of a cluster do. */
+  ScanInterpreter shuffling(long seed) {
+    var random = new Random(seed);
+    order = rows -> Collections.shuffle(rows, random);
+    return this;
   }
 
   @Override
@@ -72,6 +83,7 @@ final class ScanInterpreter implements LocusEngine {
                 Stream.concat(
                         key.stream(), scan.getMeasuresList().stream().map(m -> total(m, pairs)))
                     .toList()));
+    order.accept(rows);
     openScans++;
     return new RowSource() {
       private int next;

@@ -30,10 +30,14 @@ final class StandardQueries {
 
   private static final List<Type> PLAIN = List.of(Type.INTEGER, Type.REAL, Type.TEXT);
   private static final String PLACE = "sample:2 chrom:2 strand:2 chrom_start:0 chrom_end:0 locus:3";
+  private static final String INFINITY = "CAST('Infinity' AS DOUBLE PRECISION)";
   private static final String SEARCH = "%1$smotif = 'ACGT' AND %1$smismatches <= 1";
 
   private final Random random;
   private int aliases;
+
+  /** Whether the query has a WITH table for its selects to read. */
+  private boolean hasWith;
 
   StandardQueries(Random random) {
     this.random = random;
@@ -41,6 +45,48 @@ final class StandardQueries {
 
   String next() {
     aliases = 0;
+    hasWith = false;
+    if (random.nextInt(5) > 0) {
+      return query();
+    }
+    String with =
+        "WITH w AS (%s) ".formatted(pick(() -> select(PLAIN, List.of(), 1), () -> limited(1)));
+    hasWith = true;
+    return with + query();
+  }
+
+  /** Rows that tie on all their columns are alike, so it does not matter which are kept. */
+  private String limited(int depth) {
+    String order = " ORDER BY " + pick("1, 2, 3", "2 DESC, 3, 1", "3 NULLS FIRST, 1 DESC, 2");
+    String query =
+        select(PLAIN, List.of(), depth)
+            + order
+            + pick("", " LIMIT 5", " OFFSET 1", " LIMIT 6 OFFSET 2");
+    for (int outer = random.nextInt(3); outer > 0; outer--) {
+      query =
+          "SELECT * FROM (%s) t%d%s"
+              .formatted(query, aliases++, pick(" LIMIT 4", " OFFSET 2", " LIMIT 3 OFFSET 1"));
+    }
+    return query;
+  }
+
+  /** The same whichever rows the WITH takes, as long as all its readers see the same ones. */
+  private String openChoice() {
+    String rows =
+        pick(
+                "SELECT * FROM (%s) t LIMIT 3",
+                "SELECT * FROM (%s) t ORDER BY v0 LIMIT 3",
+                "SELECT *, row_number() OVER (ORDER BY v1) AS n FROM (%s) t",
+                "SELECT v0, string_agg(v2, '/') AS n FROM (%s) t GROUP BY v0")
+            .formatted(select(PLAIN, List.of(), 1));
+    return "WITH c AS (%s) SELECT count(*) FROM (SELECT * FROM c EXCEPT SELECT * FROM c) d"
+        .formatted(rows);
+  }
+
+  private String query() {
+    if (!hasWith && random.nextInt(25) == 0) {
+      return openChoice();
+    }
     List<Type> types = Stream.generate(() -> pick(PLAIN)).limit(random.nextInt(1, 4)).toList();
     String query = select(types, List.of(), 2);
     return switch (random.nextInt(8)) {
@@ -76,12 +122,18 @@ final class StandardQueries {
       }
       rest +=
           " HAVING count(*) >= %d AND %s"
-              .formatted(random.nextInt(2), random.nextBoolean() ? "TRUE" : condition(visible, 0));
+              .formatted(
+                  random.nextInt(2),
+                  random.nextBoolean()
+                      ? "TRUE"
+                      : condition(visible, rest.contains("ROLLUP") ? 0 : depth));
     } else if (kind == 2) {
+      List<String> named = new ArrayList<>();
       visible =
           both(
               List.of(pick(scope)),
-              PLAIN.stream().map(type -> window(type, from.columns)).toList());
+              PLAIN.stream().map(type -> window(type, from.columns, named)).toList());
+      rest += named.isEmpty() ? "" : " WINDOW " + String.join(", ", named);
     }
     List<String> items = new ArrayList<>();
     for (Type type : types) {
@@ -93,9 +145,23 @@ final class StandardQueries {
   private From from(int depth) {
     From left = table(depth);
     if (depth == 0 || random.nextBoolean()) {
-      return left;
+      // Without their table's name, its columns are called as the select list's aliases are.
+      return left.columns.getFirst().sql.endsWith(".v0") && random.nextBoolean()
+          ? new From(
+              left.sql,
+              left.where,
+              PLAIN.stream().map(type -> new Value("v" + PLAIN.indexOf(type), type)).toList())
+          : left;
     }
-    From right = table(depth - 1);
+    From join = join(left, table(depth - 1));
+    if (random.nextInt(6) > 0) {
+      return join;
+    }
+    From first = table("(VALUES (1), (4))", "t%d".formatted(aliases++), "TRUE", "k:0");
+    return new From(first.sql + "(k), " + join.sql, join.where, both(first.columns, join.columns));
+  }
+
+  private From join(From left, From right) {
     String kind = pick("", "", "LEFT", "RIGHT", "FULL");
     String tables = "%s %s JOIN %s".formatted(left.sql, kind, right.sql);
     String where = left.where + " AND " + right.where;
@@ -106,7 +172,7 @@ final class StandardQueries {
       List<Value> shared = Collections.nCopies(5, new Value("sample", Type.TEXT));
       return new From(tables + " USING (sample)", where, both(shared, columns));
     }
-    Type key = pick(List.of(Type.INTEGER, Type.TEXT));
+    Type key = pick(PLAIN);
     String on = column(key, left.columns) + " = " + column(key, right.columns);
     if (!kind.equals("FULL")
         && has(Type.LOCUS, left.columns)
@@ -122,7 +188,10 @@ final class StandardQueries {
 
   private From table(int depth) {
     String alias = "t" + aliases++;
-    return switch (random.nextInt(depth > 0 ? 7 : 6)) {
+    if (hasWith && random.nextBoolean()) {
+      return table("w", alias, "TRUE", "v0:0 v1:1 v2:2");
+    }
+    return switch (random.nextInt(depth > 0 ? 10 : 8)) {
       case 0 -> table("samples", alias, "TRUE", "sample:2 contigs:0 bases:0");
       case 1 -> table("matches", alias, SEARCH.formatted(alias + "."), PLACE + " mismatches:0");
       case 2 ->
@@ -132,6 +201,20 @@ final class StandardQueries {
               "TRUE",
               PLACE + " mismatches:0");
       case 6 ->
+          table(
+              "(SELECT * FROM regions WHERE chrom_start <> 4 AND 24 / (chrom_start - 4) < 9)",
+              alias,
+              "TRUE",
+              PLACE + " name:2 score:1");
+      case 7 ->
+          table(
+              "(SELECT chrom_start AS v0, CASE strand WHEN '+' THEN (score - 1) * %s ELSE score END AS v1, name AS v2 FROM regions)"
+                  .formatted(INFINITY),
+              alias,
+              "TRUE",
+              "v0:0 v1:1 v2:2");
+      case 8 -> table("(" + limited(depth - 1) + ")", alias, "TRUE", "v0:0 v1:1 v2:2");
+      case 9 ->
           table("(" + select(PLAIN, List.of(), depth - 1) + ")", alias, "TRUE", "v0:0 v1:1 v2:2");
       default -> table("regions", alias, "TRUE", PLACE + " name:2 score:1");
     };
@@ -154,6 +237,8 @@ final class StandardQueries {
     String x = column(type, rows);
     String any = column(pick(PLAIN), rows);
     String number = column(pick(List.of(Type.INTEGER, Type.REAL)), rows);
+    // Between an infinity and another value, PostgreSQL's percentiles are NaN.
+    String finite = "CASE WHEN abs(%1$s) < 1e300 THEN %1$s END".formatted(number);
     String call =
         switch (type) {
           case INTEGER ->
@@ -171,12 +256,13 @@ final class StandardQueries {
                       "avg(%2$s)",
                       "min(%s)",
                       "var_samp(%2$s)",
-                      "median(%2$s)",
-                      "median(DISTINCT %2$s)",
-                      "corr(%s, %s)",
-                      "percentile_cont(0.25) WITHIN GROUP (ORDER BY %2$s)",
-                      "percentile_cont(0.875) WITHIN GROUP (ORDER BY %2$s DESC)")
-                  .formatted(x, number);
+                      "max(%s)",
+                      "median(%3$s)",
+                      "median(DISTINCT %3$s)",
+                      "corr(%s, %3$s)",
+                      "percentile_cont(0.25) WITHIN GROUP (ORDER BY %3$s)",
+                      "percentile_cont(0.875) WITHIN GROUP (ORDER BY %3$s DESC)")
+                  .formatted(x, number, finite);
           default -> pick("min(%s)", "max(%s)", "string_agg(%s, '/' ORDER BY %1$s)").formatted(x);
         };
     boolean filtered = random.nextInt(3) == 0 && !call.startsWith("string_agg");
@@ -185,7 +271,8 @@ final class StandardQueries {
     return cast(type == Type.REAL ? "floor(" + call + " * 1024 + 0.37) / 1024" : call, type);
   }
 
-  private Value window(Type type, List<Value> rows) {
+  /** May add to the windows that the select must name. */
+  private Value window(Type type, List<Value> rows, List<String> named) {
     String x = column(type, rows);
     String order = "ORDER BY " + x + pick("", " DESC");
     String call =
@@ -194,7 +281,19 @@ final class StandardQueries {
                 ? List.of("rank()", "dense_rank()", "count(%s)", "sum(%s)")
                 : List.of("min(%s)", "max(%s)", "first_value(%s)"));
     String partition = pick("", "PARTITION BY " + column(pick(PLAIN), rows) + " ");
-    return cast("%s OVER (%s%s)".formatted(call.formatted(x), partition, order), type);
+    String frame =
+        call.contains("rank")
+            ? ""
+            : pick("", " RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING", " RANGE CURRENT ROW");
+    List<String> parts = List.of(partition, order, frame);
+    String window = String.join("", parts);
+    int inName = random.nextInt(-2, 3);
+    if (inName >= 0) {
+      String name = "w" + named.size();
+      named.add("%s AS (%s)".formatted(name, String.join("", parts.subList(0, inName))));
+      window = name + " " + String.join("", parts.subList(inName, parts.size()));
+    }
+    return cast("%s OVER (%s)".formatted(call.formatted(x), window), type);
   }
 
   private static Value cast(String sql, Type type) {
@@ -219,8 +318,17 @@ final class StandardQueries {
                         "(%s / nullif(%s, 0))",
                         "(%s %% 3)",
                         "CAST(CAST(%s AS TEXT) AS BIGINT)");
-                case REAL -> pick("(%s - %s)", "abs(%s)", "(%s / 4)");
-                default -> pick("(%s || %s)", "upper(%s)", "left(%s, 1)", "concat(%s, '_', %s)");
+                case REAL ->
+                    pick(
+                        "(%s - %s)", "abs(%s)", "(%s / 4)", "floor(%s)", "(%s * " + INFINITY + ")");
+                default ->
+                    pick(
+                        "(%s || %s)",
+                        "upper(%s)",
+                        "left(%s, 1)",
+                        "concat(%s, '_', %s)",
+                        "(%s || 1 + length(%s) * 2)",
+                        "substr(%s, 0, 3)");
               })
               .formatted(a, b);
       case 10 ->
@@ -234,9 +342,8 @@ final class StandardQueries {
     return select(List.of(type), random.nextInt(4) == 0 ? List.of() : outer, depth - 1);
   }
 
-  /** Reals are left out, as their last digits depend on the order of a sum. */
   private String condition(List<Value> scope, int depth) {
-    Type type = pick(List.of(Type.INTEGER, Type.TEXT));
+    Type type = pick(List.of(Type.INTEGER, Type.INTEGER, Type.TEXT, Type.TEXT, Type.REAL));
     String a = column(type, scope);
     String b = pick(column(type, scope), literal(type));
     String operator = pick("=", "=", "<>", "<", ">=");
@@ -261,6 +368,8 @@ final class StandardQueries {
                       fit(scope, scope),
                       "inside(%s, '%s')".formatted(column(Type.LOCUS, scope), pick("gene", "peak")))
               : "TRUE";
+      case 4 ->
+          "CASE WHEN %1$s <> 2 THEN 12 / (%1$s - 2) < 4 END".formatted(column(Type.INTEGER, scope));
       case 7, 8 -> "%sEXISTS (%s)".formatted(pick("", "NOT "), subQuery(type, scope, depth));
       case 9, 10 ->
           "%s %s (%s)"
@@ -292,7 +401,7 @@ final class StandardQueries {
   private String literal(Type type) {
     return switch (type) {
       case INTEGER -> "" + random.nextInt(9);
-      case REAL -> cast(pick("0.5", "2.0"), type).sql;
+      case REAL -> cast(pick("0.5", "2.0", "0.5", "2.0", "'NaN'", "'-Infinity'"), type).sql;
       default -> "nullif(%s, 'x')".formatted(pick("'A'", "'c1'", "'g1'", "'+'", "'x'"));
     };
   }

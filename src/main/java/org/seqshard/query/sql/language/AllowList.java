@@ -124,6 +124,11 @@ final class AllowList extends SqlBasicVisitor<@Nullable Void> {
     if (call instanceof SqlJoin join) {
       checkJoin(join);
     }
+    if (call.getKind() == SqlKind.UNNEST && call.operandCount() > 1) {
+      throw new Mistake(
+          call,
+          "UNNEST takes one list. For all pairs of two, write UNNEST(a) AS x, UNNEST(b) AS y.");
+    }
     if (call.getKind() == SqlKind.FILTER
         && call.operand(0) instanceof SqlCall aggregate
         && aggregate.getKind() == SqlKind.STRING_AGG

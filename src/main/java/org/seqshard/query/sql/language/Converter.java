@@ -1,32 +1,45 @@
 package org.seqshard.query.sql.language;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptTable;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.CorrelationId;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.hint.RelHint;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexCorrelVariable;
 import org.apache.calcite.rex.RexFieldAccess;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -40,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.ColumnType;
+import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.Types;
@@ -52,16 +66,26 @@ final class Converter extends SqlToRelConverter {
   private static final Config CONFIG =
       config()
           .withInSubQueryThreshold(Integer.MAX_VALUE)
+          .withRemoveSortInSubQuery(false)
           .addRelBuilderConfigTransform(
               builder ->
                   builder.withSimplify(false).withBloat(-1).withPruneInputOfAggregate(false));
 
   private final List<RelNode> selects = new ArrayList<>();
-  private final IdentityHashMap<SqlNode, RelNode> groupings = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlNode, Grouping> groupings = new IdentityHashMap<>();
+  private final Map<CorrelationId, SqlNode> selectsOfOuterRows = new HashMap<>();
   private final Map<SqlParserPos, Integer> places = new HashMap<>();
+  private final Map<List<SqlParserPos>, Integer> selectNumbers = new HashMap<>();
 
   /** Of the table being converted. It is the same for each reader of a WITH. */
   private int place;
+
+  /**
+   * A GROUP BY whose select is being converted.
+   *
+   * @param totals what subqueries have in place of its aggregates, with the column of each
+   */
+  private record Grouping(RelNode groups, Blackboard select, Map<RexNode, Integer> totals) {}
 
   Converter(Validator validator, CalciteCatalogReader tables, RelOptCluster cluster) {
     super(null, validator, tables, cluster, Converter::convertlet, CONFIG);
@@ -72,15 +96,38 @@ final class Converter extends SqlToRelConverter {
     return selects;
   }
 
+  /** Marks each inner SELECT, so that its copies can be told from other ones. */
+  @Override
+  protected RelRoot convertQueryRecursive(
+      SqlNode query, boolean top, @Nullable RelDataType target) {
+    RelRoot root = super.convertQueryRecursive(query, top, target);
+    if (top || !(query instanceof SqlSelect select)) {
+      return root;
+    }
+    // The SELECT that Calcite puts around a UNION with a LIMIT has no position of its own.
+    List<SqlParserPos> position =
+        Stream.of(select, select.getOffset(), select.getFetch())
+            .filter(Objects::nonNull)
+            .map(SqlNode::getParserPosition)
+            .toList();
+    int number = selectNumbers.computeIfAbsent(position, _ -> selectNumbers.size() + 1);
+    return root.withRel(new OnceRel(root.rel, number));
+  }
+
+  /** Calcite's own looks for a sort at the top, where an inner query has its mark. */
+  @Override
+  public RelRoot convertWith(SqlWith with, boolean top) {
+    return top ? super.convertWith(with, true) : convertQueryRecursive(with.body, false, null);
+  }
+
   @Override
   public RelNode convertSelect(SqlSelect select, boolean top) {
     RelNode converted = super.convertSelect(select, top);
-    RelNode groups = groupings.remove(select);
-    if (groups != null
-        && select.getGroup() != null
-        && Objects.requireNonNull(validator).getSelectScope(select)
-            instanceof AggregatingSelectScope scope) {
-      converted = readingKeys(converted, groups, scope.resolved.get());
+    Grouping grouping = groupings.remove(select);
+    if (grouping != null
+        && Objects.requireNonNull(validator).isAggregate(select)
+        && validator.getSelectScope(select) instanceof AggregatingSelectScope scope) {
+      converted = readingGroups(converted, grouping, scope);
     }
     selects.add(converted);
     return converted;
@@ -111,41 +158,113 @@ final class Converter extends SqlToRelConverter {
       List<AggregateCall> calls) {
     RelNode groups = super.createAggregate(select, keys, groupSets, calls);
     // A second one is for DISTINCT.
-    groupings.putIfAbsent(select.scope.getNode(), groups);
+    groupings.putIfAbsent(select.scope.getNode(), new Grouping(groups, select, new HashMap<>()));
     return groups;
   }
 
+  /** Notes whose row each correlated column reads, and stands in for outer aggregates. */
+  @Override
+  protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard select) {
+    if (node instanceof SqlIdentifier name && !name.isStar()) {
+      RexNode column = name.accept(select);
+      if (column instanceof RexFieldAccess access
+          && access.getReferenceExpr() instanceof RexCorrelVariable row) {
+        SqlIdentifier qualified = select.scope.fullyQualify(name).identifier;
+        selectsOfOuterRows.put(row.id, Validator.scopeOfTable(select.scope, qualified).getNode());
+      }
+      return column;
+    }
+    if (node instanceof SqlCall call && call.getOperator().equals(Functions.OUTER_TOTAL)) {
+      OuterTotals.Moved moved = OuterTotals.find(select.scope, call);
+      Grouping outer = groupings.get(moved.select());
+      if (outer == null
+          || !(outer.select.convertExpression(moved.aggregate()) instanceof RexInputRef total)) {
+        throw OuterTotals.misplaced(call);
+      }
+      RexNode standIn =
+          rexBuilder.makeCall(
+              total.getType(),
+              Functions.OUTER_TOTAL,
+              List.of(select.convertExpression(call.operand(0))));
+      outer.totals.put(standIn, total.getIndex());
+      return standIn;
+    }
+    return null;
+  }
+
   /**
-   * A subquery above a GROUP BY reads its keys. Calcite renumbers only the first column that the
-   * subquery reads, and leaves the others with their places in FROM.
+   * A subquery above a GROUP BY reads its keys and aggregates. Calcite renumbers only the first
+   * column that the subquery reads, and leaves the others with their places in FROM. It also
+   * declares the row only for the first subquery of a HAVING.
    */
-  private RelNode readingKeys(
-      RelNode operator, RelNode groups, AggregatingSelectScope.Resolved keys) {
-    if (operator.equals(groups) || operator.getInputs().isEmpty()) {
+  private RelNode readingGroups(RelNode operator, Grouping grouping, AggregatingSelectScope scope) {
+    if (operator.equals(grouping.groups) || operator.getInputs().isEmpty()) {
       return operator;
     }
-    if (!operator.getVariablesSet().isEmpty() && keys.groupSets.size() > 1) {
-      // The subquery has been simplified as if the keys were never NULL.
-      throw new SeqshardException(
-          ErrorCode.BAD_QUERY,
-          "A subquery cannot read the keys of a ROLLUP. Put the ROLLUP in a WITH.");
-    }
-    var toKeys =
+    RelNode input = readingGroups(operator.getInput(0), grouping, scope);
+    AggregatingSelectScope.Resolved keys = scope.resolved.get();
+    RelDataType groups = grouping.groups.getRowType();
+    Set<CorrelationId> rows = new HashSet<>();
+    CorrelationId ofTotals = cluster.createCorrel();
+    var toGroups =
         new RexShuttle() {
+          private boolean inSubQuery;
+
           @Override
           public RexNode visitFieldAccess(RexFieldAccess access) {
-            return access.getReferenceExpr() instanceof RexCorrelVariable row
-                    && operator.getVariablesSet().contains(row.id)
-                    && !row.getType().equals(groups.getRowType())
-                ? rexBuilder.makeFieldAccess(
-                    rexBuilder.makeCorrel(groups.getRowType(), row.id),
-                    Objects.requireNonNull(
-                        keys.groupExprProjection.get(access.getField().getIndex())))
-                : access;
+            if (!(access.getReferenceExpr() instanceof RexCorrelVariable row)
+                || !scope.getNode().equals(selectsOfOuterRows.get(row.id))) {
+              return access;
+            }
+            if (keys.groupSets.size() > 1) {
+              // The subquery has been simplified as if the keys were never NULL.
+              throw new SeqshardException(
+                  ErrorCode.BAD_QUERY,
+                  "A subquery cannot read the keys of a ROLLUP. Put the ROLLUP in a WITH.");
+            }
+            Integer key = keys.groupExprProjection.get(access.getField().getIndex());
+            return column(
+                row.id,
+                row.getType().equals(groups)
+                    ? access.getField().getIndex()
+                    : Objects.requireNonNull(key));
+          }
+
+          @Override
+          public RexNode visitCall(RexCall call) {
+            Integer total = grouping.totals.get(call);
+            return total == null ? super.visitCall(call) : column(ofTotals, total);
+          }
+
+          @Override
+          public RexNode visitSubQuery(RexSubQuery subQuery) {
+            // Only the outermost subquery descends, since that reaches all the others.
+            RexSubQuery visited = (RexSubQuery) super.visitSubQuery(subQuery);
+            if (inSubQuery) {
+              return visited;
+            }
+            inSubQuery = true;
+            RelNode query = Rewrite.inAllOf(subQuery.rel, this);
+            inSubQuery = false;
+            return visited.clone(query);
+          }
+
+          private RexNode column(CorrelationId row, int column) {
+            rows.add(row);
+            return rexBuilder.makeFieldAccess(rexBuilder.makeCorrel(groups, row), column);
           }
         };
-    RelNode input = readingKeys(operator.getInput(0), groups, keys);
-    return Rewrite.inAllOf(operator.copy(operator.getTraitSet(), List.of(input)), toKeys);
+    return switch (operator) {
+      case Filter filter -> {
+        RexNode condition = filter.getCondition().accept(toGroups);
+        yield LogicalFilter.create(input, condition, ImmutableSet.copyOf(rows));
+      }
+      case Project project -> {
+        List<RexNode> columns = toGroups.apply(project.getProjects());
+        yield LogicalProject.create(input, List.of(), columns, project.getRowType(), rows);
+      }
+      default -> operator.copy(operator.getTraitSet(), List.of(input));
+    };
   }
 
   private static @Nullable SqlRexConvertlet convertlet(SqlCall call) {
@@ -154,6 +273,9 @@ final class Converter extends SqlToRelConverter {
     }
     if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
       return Converter::cast;
+    }
+    if (call.getOperator().equals(Functions.KEPT_TOTAL)) {
+      return (context, _) -> context.getRexBuilder().makeLiteral(true);
     }
     if (LocusCall.isPredicate(call.getOperator())) {
       return Converter::locusPredicate;

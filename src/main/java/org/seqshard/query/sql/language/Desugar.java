@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.linq4j.Ord;
@@ -22,7 +21,9 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
-import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -34,37 +35,16 @@ import org.seqshard.query.sql.shape.Shape;
 
 /** Turns the holes of a shape, and our own spellings, into calls that Calcite can validate. */
 final class Desugar extends SqlShuttle {
-  private static final Map<String, SqlOperator> PAMS =
-      Map.of("pam", Functions.PAM3, "pam5", Functions.PAM5);
   private static final Set<String> STRAND_WORDS = Set.of("same", "opposite");
 
   private final List<Shape.Hole> holes;
-
-  /** A query that calls a column of its own "pam" means that one. */
-  private final Set<String> aliases = new HashSet<>();
 
   private Desugar(List<Shape.Hole> holes) {
     this.holes = holes;
   }
 
   static SqlNode of(SqlNode query, List<Shape.Hole> holes) {
-    var desugar = new Desugar(holes);
-    desugar.findAliases(query);
-    return Objects.requireNonNull(query.accept(desugar));
-  }
-
-  private void findAliases(@Nullable SqlNode node) {
-    if (node instanceof SqlWithItem item && item.columnList != null) {
-      item.columnList.forEach(name -> aliases.add(name.toString()));
-    }
-    if (node instanceof SqlCall call) {
-      if (call.getKind() == SqlKind.AS) {
-        call.getOperandList().stream().skip(1).forEach(name -> aliases.add(name.toString()));
-      }
-      call.getOperandList().forEach(this::findAliases);
-    } else if (node instanceof SqlNodeList list) {
-      list.forEach(this::findAliases);
-    }
+    return Objects.requireNonNull(query.accept(new Desugar(holes)));
   }
 
   @Override
@@ -113,6 +93,24 @@ final class Desugar extends SqlShuttle {
   @Override
   public @Nullable SqlNode visit(SqlCall parsed) {
     SqlCall call = (SqlCall) Objects.requireNonNull(super.visit(parsed));
+    if (call instanceof SqlOrderBy order && order.query instanceof SqlOrderBy inner) {
+      // Calcite cannot put one directly on another.
+      SqlParserPos at = order.getParserPosition();
+      return new SqlSelect(
+          at,
+          null,
+          SqlNodeList.of(SqlIdentifier.star(at)),
+          inner,
+          null,
+          null,
+          null,
+          null,
+          null,
+          order.orderList,
+          order.offset,
+          order.fetch,
+          null);
+    }
     if (!(call instanceof SqlBasicCall)) {
       return call;
     }
@@ -123,19 +121,14 @@ final class Desugar extends SqlShuttle {
               position, call.operand(0), call.<SqlNodeList>operand(1).getFirst());
       return call.getKind() == SqlKind.IN ? in : SqlStdOperatorTable.NOT.createCall(position, in);
     }
-    if (call.getKind() == SqlKind.EQUALS && call.operand(0) instanceof SqlIdentifier column) {
-      SqlOperator pam = PAMS.get(column.names.getLast());
-      if (pam != null && !aliases.contains(column.names.getLast())) {
-        return pam.createCall(position, sibling(column, "sequence"), call.operand(1));
-      }
-    }
     if (call.getKind() == SqlKind.VALUES) {
       widenMixedColumns(call);
     }
     if (call.getKind() == SqlKind.WITHIN_GROUP) {
       return percentile(call.operand(0), call.operand(1));
     }
-    if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
+    if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))
+        && !call.getOperator().equals(SqlLibraryOperators.INFIX_CAST)) {
       return cast(call.getOperator(), call.operand(0), call.operand(1), position);
     }
     // A shape spells x::t as x[NULL::t].
@@ -145,6 +138,16 @@ final class Desugar extends SqlShuttle {
       return cast(SqlStdOperatorTable.CAST, call.operand(0), subscript.operand(1), position);
     }
     SqlOperator operator = Operators.resolve(call.getOperator());
+    if (Set.of("sum", "avg").contains(Operators.name(operator))
+        && call.operandCount() == 1
+        && SqlUtil.isNullLiteral(call.operand(0), false)) {
+      // Calcite leaves it without a type.
+      call.setOperand(
+          0, cast(SqlStdOperatorTable.CAST, call.operand(0), SqlTypeName.DOUBLE, position));
+    }
+    if (operator.getKind() == SqlKind.MOD) {
+      return Functions.REMAINDER.createCall(position, call.getOperandList());
+    }
     if (operator.getKind() == SqlKind.STRING_AGG && call.operandCount() > 0) {
       // Calcite types it as its operand, though it is NULL for no rows.
       call.setOperand(
@@ -155,6 +158,11 @@ final class Desugar extends SqlShuttle {
               SqlNodeList.of(SqlLiteral.createBoolean(true, position)),
               SqlNodeList.of(call.<SqlNode>operand(0)),
               SqlLiteral.createNull(position)));
+      List<SqlNode> operands = new ArrayList<>(call.getOperandList());
+      if (operands.size() == 1 || operands.get(1) instanceof SqlNodeList) {
+        operands.add(1, SqlLiteral.createCharString(",", position));
+        return operator.createCall(call.getFunctionQuantifier(), position, operands);
+      }
     }
     if (operator.equals(Functions.MEDIAN)) {
       List<SqlNode> operands = new ArrayList<>(call.getOperandList());
@@ -211,6 +219,7 @@ final class Desugar extends SqlShuttle {
         SqlNode text = cast(cast, value, SqlTypeName.VARCHAR, position);
         yield precision < 0 ? text : SqlLibraryOperators.LEFT.createCall(position, text, size);
       }
+      case "float", "real" -> cast(cast, value, SqlTypeName.DOUBLE, position);
       default -> cast.createCall(position, value, type);
     };
   }

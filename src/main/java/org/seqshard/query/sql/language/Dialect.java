@@ -24,6 +24,7 @@ final class Dialect extends SqlAbstractConformance {
     return true;
   }
 
+  /** {@link Aliases} resolves those of HAVING, but Calcite asks this for QUALIFY too. */
   @Override
   public boolean isHavingAlias() {
     return true;

@@ -1,17 +1,15 @@
 package org.seqshard.query.sql.language;
 
-import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.plan.ConventionTraitDef;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.volcano.VolcanoPlanner;
 import org.apache.calcite.prepare.CalciteCatalogReader;
-import org.apache.calcite.rel.RelCollation;
-import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeField;
@@ -47,20 +45,24 @@ public final class Frontend {
 
   private Frontend() {}
 
-  public static Statement analyze(Shape shape) {
+  /** The checkpoint is run often, also by all that later works on the operators, and may throw. */
+  public static Statement analyze(
+      Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint) {
     String text = shape.form().text();
     // Blanked rather than parsed: the standard's spelling is EXPLAIN PLAN FOR.
     boolean explain = text.stripLeading().regionMatches(true, 0, EXPLAIN, 0, EXPLAIN.length());
     int from = explain ? text.length() - text.stripLeading().length() + EXPLAIN.length() : 0;
-    RelOptCluster cluster = newCluster();
+    RelOptCluster cluster = newCluster(metadata, checkpoint);
     var errors = new ErrorReport(shape, cluster);
     try {
       SqlNode parsed =
           SqlParser.create(" ".repeat(from) + text.substring(from), PARSER).parseStmt();
+      NamedWindows.writeOut(parsed);
       AllowList.check(parsed);
       CalciteCatalogReader tables = Tables.reader(cluster);
       var validator = new Validator(tables);
-      SqlNode query = validator.validate(Desugar.of(parsed, shape.form().holes()));
+      SqlNode plain = Desugar.of(Trees.copy(Precedence.mended(parsed)), shape.form().holes());
+      SqlNode query = validator.validate(OuterTotals.moved(plain));
       var converter = new Converter(validator, tables, cluster);
       RelRoot root = converter.convertQuery(query, false, true);
       return new Statement(explain, root.project(), converter.selects(), headings(root, query));
@@ -74,22 +76,14 @@ public final class Frontend {
   }
 
   /** The planner never runs. It only gives operators a calling convention to compile by. */
-  private static RelOptCluster newCluster() {
+  private static RelOptCluster newCluster(
+      Supplier<RelMetadataQuery> metadata, Runnable checkpoint) {
     var planner = new VolcanoPlanner();
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
-    RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(new TypeFactory()));
-    cluster.setMetadataQuerySupplier(WithoutOrders::new);
+    RelOptCluster cluster =
+        RelOptCluster.create(planner, new RexBuilder(new TypeFactory(checkpoint)));
+    cluster.setMetadataQuerySupplier(metadata);
     return cluster;
-  }
-
-  /**
-   * Calcite would list each way to name a sort order. With repeated columns that fills the heap.
-   */
-  private static final class WithoutOrders extends RelMetadataQuery {
-    @Override
-    public ImmutableList<RelCollation> collations(RelNode operator) {
-      return ImmutableList.of();
-    }
   }
 
   /** Names are made distinct, for the sake of JSON objects and data frames. */

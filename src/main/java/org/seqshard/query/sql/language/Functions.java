@@ -7,10 +7,12 @@ import static org.seqshard.common.columns.ColumnType.TEXT;
 
 import java.util.List;
 import org.apache.calcite.sql.SqlAggFunction;
+import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.type.SqlTypeTransforms;
@@ -69,6 +71,20 @@ public final class Functions {
           ReturnTypes.BIGINT,
           new Signature("L", "Write covered_bases(locus)."));
 
+  /** The sum of doubles that each stand for as many rows as the second operand says. */
+  public static final SqlAggFunction WEIGHTED_SUM =
+      SqlBasicAggFunction.create(
+          "$weighted_sum",
+          SqlKind.OTHER_FUNCTION,
+          ReturnTypes.AGG_SUM,
+          OperandTypes.NUMERIC_NUMERIC);
+
+  /** Calcite's own takes no doubles, and gives its result the divisor's type. */
+  public static final SqlFunction MOD = remainder("mod");
+
+  /** The same, written as a percent sign. */
+  public static final SqlFunction REMAINDER = remainder("$mod");
+
   /** Whether the first operand is in the set that the second, a slot, holds. */
   public static final SqlFunction IN_SET =
       strict(
@@ -95,6 +111,19 @@ public final class Functions {
   /** A cast that can fail, and how the query names its value; empty to give null instead. */
   public static final SqlFunction CHECKED_CAST = nullable("$cast", TEXT, "", "");
 
+  /**
+   * Stands in a subquery for the aggregate that {@link OuterTotals} has given this number. It is no
+   * constant.
+   */
+  static final SqlFunction OUTER_TOTAL =
+      SqlBasicFunction.create(
+              "$outer_total", ReturnTypes.BIGINT_FORCE_NULLABLE, OperandTypes.INTEGER)
+          .withDeterministic(false);
+
+  /** Always true. It has an outer query work out an aggregate, the second operand. */
+  static final SqlFunction KEPT_TOTAL =
+      new Function("$kept_total", ReturnTypes.BOOLEAN, false, new Signature("I.", ""));
+
   /** The value in a slot, while the query is validated. */
   static final SqlFunction TEXT_SLOT = strict("$text", TEXT, "I", "");
 
@@ -116,9 +145,17 @@ public final class Functions {
           PERCENTILE_CONT,
           CORR,
           COVERED_BASES);
-  static final List<SqlOperator> INTERNAL = List.of(IN_SET, PAM3, PAM5, TEXT_SLOT, INTEGER_SLOT);
+  static final List<SqlOperator> INTERNAL =
+      List.of(MOD, REMAINDER, IN_SET, PAM3, PAM5, TEXT_SLOT, INTEGER_SLOT, OUTER_TOTAL, KEPT_TOTAL);
 
   private Functions() {}
+
+  private static SqlFunction remainder(String name) {
+    return SqlBasicFunction.create(
+        name,
+        ReturnTypes.LEAST_RESTRICTIVE.andThen(SqlTypeTransforms.TO_NULLABLE),
+        OperandTypes.NUMERIC_NUMERIC);
+  }
 
   private static SqlFunction pairOrTrack(String name) {
     String usage = "Write %1$s(locus, 'track') or %1$s(a.locus, b.locus).".formatted(name);

@@ -1,12 +1,14 @@
 package org.seqshard.query.sql.language;
 
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -20,6 +22,7 @@ import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.validate.SqlNameMatcher;
+import org.apache.calcite.sql.validate.SqlNameMatchers;
 import org.jspecify.annotations.Nullable;
 
 /** Finds operators by name: ours, the standard ones, and a few that PostgreSQL users expect. */
@@ -27,7 +30,7 @@ final class Operators implements SqlOperatorTable {
   private static final List<String> STANDARD =
       List.of(
           ("abs avg cardinality cast ceil char_length coalesce count dense_rank exp first_value floor"
-                  + " grouping lag last_value lead ln log10 lower max min mod ntile nullif position"
+                  + " grouping lag last_value lead ln log10 lower max min ntile nullif position"
                   + " power rank replace round row_number sign sqrt stddev stddev_pop stddev_samp"
                   + " substring sum trim upper var_pop")
               .split(" "));
@@ -76,6 +79,20 @@ final class Operators implements SqlOperatorTable {
 
   static String name(SqlOperator operator) {
     return operator.getName().toLowerCase(Locale.ROOT);
+  }
+
+  /** Of a call that may be yet to be resolved. The function before an OVER counts too. */
+  static boolean isAggregate(SqlCall call) {
+    List<SqlOperator> meanings = new ArrayList<>(List.of(call.getOperator()));
+    new Operators()
+        .lookupOperatorOverloads(
+            call.getOperator().getNameAsId(),
+            null,
+            SqlSyntax.FUNCTION,
+            meanings,
+            SqlNameMatchers.withCaseSensitive(false));
+    return call.isA(Set.of(SqlKind.FILTER, SqlKind.WITHIN_GROUP))
+        || meanings.stream().anyMatch(SqlOperator::isAggregator);
   }
 
   static SqlOperator resolve(SqlOperator parsed) {

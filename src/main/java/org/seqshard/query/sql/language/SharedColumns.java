@@ -56,7 +56,7 @@ final class SharedColumns extends SqlShuttle {
     plain.inConditions(from);
     select.setWhere(plain.in(select.getWhere()));
     select.setGroupBy((SqlNodeList) plain.in(select.getGroup()));
-    select.getWindowList().replaceAll(plain::in);
+
     var later = new SharedColumns(validator, from, aliases::contains);
     select.setHaving(later.in(select.getHaving()));
     select.setQualify(later.in(select.getQualify()));

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 
 /**
- * Refuses a short query that Calcite would write out into a huge one. Planning cannot be cancelled,
- * and WITH, ROLLUP or a nested NULLIF can double its work at each step.
+ * Refuses a short query that Calcite would write out into a huge one. Planning has no memory
+ * budget, and WITH, ROLLUP or a nested NULLIF can double its work at each step.
  */
 final class SizeLimit {
   private static final int MAX_NODES = 30_000;
@@ -108,6 +108,9 @@ final class SizeLimit {
 
   private static void checkRows(@Nullable SqlNode rows) {
     if (rows instanceof SqlNumericLiteral number) {
+      if (!number.isInteger()) {
+        throw new Mistake(rows, "LIMIT and OFFSET take a whole number.");
+      }
       require(
           number.getValueAs(BigDecimal.class).doubleValue() <= MAX_LIMIT,
           rows,

@@ -14,8 +14,18 @@ import org.seqshard.query.sql.scan.Types;
 
 /** Gives loci their class in generated code, whose keys of many columns must be Comparable. */
 final class TypeFactory extends JavaTypeFactoryImpl {
-  TypeFactory() {
+  private final Runnable checkpoint;
+
+  /** Every stage of Calcite asks for types all the time, so this is where planning is stopped. */
+  TypeFactory(Runnable checkpoint) {
     super(new TypeSystem());
+    this.checkpoint = checkpoint;
+  }
+
+  @Override
+  protected RelDataType canonize(RelDataType type) {
+    checkpoint.run();
+    return super.canonize(type);
   }
 
   /** CASE and UNION may not mix loci with other values, as Calcite would let them. */
@@ -32,6 +42,11 @@ final class TypeFactory extends JavaTypeFactoryImpl {
 
   @Override
   public Type getJavaClass(RelDataType type) {
+    checkpoint.run();
+    if (SqlTypeUtil.isNull(type)) {
+      // Calcite's Void can be neither grouped nor sorted.
+      return String.class;
+    }
     return !(type instanceof JavaType) && Types.isLocus(type)
         ? Locus.class
         : super.getJavaClass(type);

@@ -1,26 +1,39 @@
 package org.seqshard.query.sql.language;
 
-import java.util.ArrayList;
+import com.google.common.collect.Sets;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.calcite.linq4j.Ord;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeField;
+import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSyntax;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.validate.AggregatingScope;
+import org.apache.calcite.sql.validate.SqlNameMatchers;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.query.sql.scan.Types;
@@ -42,13 +55,8 @@ final class Validator extends SqlValidatorImpl {
           SqlKind.NOT_IN);
   private static final Set<SqlKind> ARITHMETIC =
       EnumSet.of(
-          SqlKind.PLUS,
-          SqlKind.MINUS,
-          SqlKind.TIMES,
-          SqlKind.DIVIDE,
-          SqlKind.MOD,
-          SqlKind.SUM,
-          SqlKind.AVG);
+          SqlKind.PLUS, SqlKind.MINUS, SqlKind.TIMES, SqlKind.DIVIDE, SqlKind.SUM, SqlKind.AVG);
+
   private static final Set<SqlKind> SPREADS =
       EnumSet.of(SqlKind.VAR_POP, SqlKind.VAR_SAMP, SqlKind.STDDEV_POP, SqlKind.STDDEV_SAMP);
 
@@ -83,16 +91,24 @@ final class Validator extends SqlValidatorImpl {
         new Operators(),
         tables,
         tables.getTypeFactory(),
-        Config.DEFAULT.withConformance(new Dialect()).withIdentifierExpansion(true));
+        Config.DEFAULT
+            .withConformance(new Dialect())
+            .withIdentifierExpansion(true)
+            .withTypeCoercionFactory(Coercion::new));
   }
 
   @Override
   public RelDataType deriveType(SqlValidatorScope scope, SqlNode expression) {
     if (expression instanceof SqlCall call && getValidatedNodeTypeIfKnown(call) == null) {
-      if (call.isA(COMPARISONS)) {
+      if (call.isA(COMPARISONS) || call.getOperator() instanceof SqlQuantifyOperator) {
         checkComparable(scope, call);
-      } else if (call.isA(ARITHMETIC)) {
+      } else if (call.isA(ARITHMETIC)
+          || call.isA(SPREADS)
+          || Set.of(Functions.MOD, Functions.REMAINDER).contains(call.getOperator())) {
         checkNumbers(scope, call);
+      } else if (call.getOperator().equals(Functions.OUTER_TOTAL)) {
+        OuterTotals.Moved moved = OuterTotals.find(scope, call);
+        setValidatedNodeType(call, deriveType(getSelectScope(moved.select()), moved.aggregate()));
       }
     }
     RelDataType type = super.deriveType(scope, expression);
@@ -108,7 +124,7 @@ final class Validator extends SqlValidatorImpl {
       }
     }
     if (expression instanceof SqlCall over && over.getKind() == SqlKind.OVER) {
-      checkWindow(scope, over.operand(0), type);
+      return checkWindow(scope, over, type);
     }
     return type;
   }
@@ -116,7 +132,9 @@ final class Validator extends SqlValidatorImpl {
   @Override
   protected void validateSelect(SqlSelect select, RelDataType target) {
     SharedColumns.qualify(this, select);
+    Pams.resolve(this, select);
     super.validateSelect(select, target);
+    checkOwnAggregates(select);
     if (select.getGroup() != null) {
       select.getGroup().forEach(Validator::checkRollup);
     }
@@ -136,50 +154,194 @@ final class Validator extends SqlValidatorImpl {
     }
   }
 
-  /** In {@code SELECT sum(x) AS x … ORDER BY sum(x)}, Calcite would sum the sum. */
+  /** Calcite repeats an operand of these two, and would take a subquery in it for one query. */
   @Override
-  public SqlNode expandOrderExpr(SqlSelect select, SqlNode key) {
-    var columnsInAggregates =
-        new SqlShuttle() {
-          @Override
-          public @Nullable SqlNode visit(SqlCall call) {
-            if (call.isA(SqlKind.QUERY) || call.getKind() == SqlKind.OVER) {
-              return call;
-            }
-            return isAggregateCall(call) ? expand(call, getWhereScope(select)) : super.visit(call);
-          }
-        };
-    return super.expandOrderExpr(select, Objects.requireNonNull(key.accept(columnsInAggregates)));
+  protected @Nullable SqlNode performUnconditionalRewrites(
+      @Nullable SqlNode node, boolean underFrom) {
+    SqlNode rewritten = super.performUnconditionalRewrites(node, underFrom);
+    return rewritten instanceof SqlCase && !(node instanceof SqlCase)
+        ? Trees.copy(rewritten)
+        : rewritten;
   }
 
-  private boolean isAggregateCall(SqlCall call) {
-    List<SqlOperator> meanings = new ArrayList<>(List.of(call.getOperator()));
-    getOperatorTable()
-        .lookupOperatorOverloads(
-            call.getOperator().getNameAsId(),
-            null,
-            SqlSyntax.FUNCTION,
-            meanings,
-            getCatalogReader().nameMatcher());
-    return call.isA(Set.of(SqlKind.FILTER, SqlKind.WITHIN_GROUP))
-        || meanings.stream().anyMatch(SqlOperator::isAggregator);
+  /** The name with its table's before it; null unless it is that of just one column. */
+  @Nullable SqlIdentifier column(SqlValidatorScope scope, SqlIdentifier name) {
+    try {
+      return scope.fullyQualify(name).identifier;
+    } catch (CalciteContextException e) {
+      return null;
+    }
   }
 
-  /** Conversion would hide these two, by writing out the one and simplifying around the other. */
-  private void checkWindow(SqlValidatorScope scope, SqlCall function, RelDataType type) {
+  /** The scope whose FROM has the table of a column that is named with it. */
+  static SqlValidatorScope scopeOfTable(SqlValidatorScope scope, SqlIdentifier column) {
+    var resolved = new SqlValidatorScope.ResolvedImpl();
+    scope.resolve(
+        column.names.subList(0, 1), SqlNameMatchers.withCaseSensitive(true), false, resolved);
+    return Objects.requireNonNull(resolved.only().scope);
+  }
+
+  static boolean isSame(SqlNode a, SqlNode b) {
+    return a.equalsDeep(b, Litmus.IGNORE);
+  }
+
+  /** Calcite's own refuses a window in a subquery, and takes too many names for aliases. */
+  @Override
+  protected void validateHavingClause(SqlSelect select) {
+    SqlNode written = select.getHaving();
+    if (written == null) {
+      return;
+    }
+    var scope = (AggregatingScope) getSelectScope(select);
+    SqlNode having = expand(Aliases.inHaving(this, select, written), scope);
+    select.setHaving(having);
+    if (Trees.own(having).anyMatch(part -> part.getKind() == SqlKind.OVER)) {
+      throw new Mistake(written, "HAVING cannot test a window. Use QUALIFY.");
+    }
+    inferUnknownTypes(typeFactory.createSqlType(SqlTypeName.BOOLEAN), scope, having);
+    scope.checkAggregateExpr(having, true);
+    having.validate(this, scope);
+    if (!SqlTypeUtil.inBooleanFamily(deriveType(scope, having))) {
+      throw new Mistake(written, "HAVING needs a condition.");
+    }
+  }
+
+  @Override
+  protected void validateQualifyClause(SqlSelect select) {
+    SqlNode qualify = select.getQualify();
+    if (qualify != null) {
+      select.setQualify(Aliases.spareColumns(this, select, qualify));
+    }
+    super.validateQualifyClause(select);
+  }
+
+  /**
+   * A key that is an item of the select list needs no second check, which for a window or a FILTER
+   * Calcite would fail under DISTINCT.
+   */
+  @Override
+  protected void validateOrderList(SqlSelect select) {
+    SqlNodeList written = select.getOrderList();
+    if (written == null) {
+      return;
+    }
+    var keys = new SqlNodeList(written.getParserPosition());
+    for (SqlNode key : written) {
+      SqlNode spared = Aliases.spareColumns(this, select, key);
+      select.setOrderBy(SqlNodeList.of(spared));
+      if (!select.isDistinct() || !isSelected(select, spared)) {
+        super.validateOrderList(select);
+      }
+      keys.addAll(Objects.requireNonNull(select.getOrderList()));
+    }
+    select.setOrderBy(keys);
+  }
+
+  private boolean isSelected(SqlSelect select, SqlNode key) {
+    if (key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
+      return isSelected(select, ((SqlCall) key).operand(0));
+    }
+    SqlNode value = expandOrderExpr(select, key);
+    return select.getSelectList().stream().anyMatch(item -> isSame(SqlUtil.stripAs(item), value));
+  }
+
+  /** Refuses what {@link OuterTotals} could not move to the query that it belongs to. */
+  private void checkOwnAggregates(SqlSelect select) {
+    SqlValidatorScope scope = getWhereScope(select);
+    List<SqlNode> parts =
+        Stream.of(
+                select.getSelectList(),
+                select.getHaving(),
+                select.getOrderList(),
+                select.getQualify())
+            .flatMap(Trees::own)
+            .toList();
+    Set<SqlNode> others = Sets.newIdentityHashSet();
+    for (SqlNode part : parts) {
+      if (!(part instanceof SqlCall call)) {
+        continue;
+      }
+      if (call.isA(Set.of(SqlKind.OVER, SqlKind.FILTER))) {
+        others.add(call.operand(0));
+      }
+      List<SqlIdentifier> columns =
+          Operators.isAggregate(call) && !others.contains(call)
+              ? OuterTotals.columnsIn(call)
+              : List.of();
+      if (!columns.isEmpty()
+          && columns.stream()
+              .allMatch(
+                  column ->
+                      column.names.size() == 2 && !scopeOfTable(scope, column).equals(scope))) {
+        throw OuterTotals.misplaced(call);
+      }
+    }
+  }
+
+  /**
+   * Conversion would hide these mistakes, by writing out the one and simplifying around the other.
+   * Gives the window's true type: Calcite forgets here that a ROLLUP makes its keys NULL.
+   */
+  private RelDataType checkWindow(SqlValidatorScope scope, SqlCall over, RelDataType type) {
+    SqlCall function = over.operand(0);
     if (function.isA(SPREADS) || Functions.PUBLIC.contains(function.getOperator())) {
       throw new Mistake(
           function,
           Operators.name(function.getOperator())
               + " does not work with OVER. Use GROUP BY, and join the groups back.");
     }
+    List<SqlNode> rolledUp =
+        scope.getNode() instanceof SqlSelect select
+            ? Trees.parts(select.getGroup()).stream()
+                .filter(key -> key.getKind() == SqlKind.ROLLUP)
+                .flatMap(Aliases::keys)
+                .toList()
+            : List.of();
+    Predicate<SqlNode> isRolledUp = part -> rolledUp.stream().anyMatch(key -> isSame(key, part));
     // Calcite takes a default to rule out NULL, though the other row's own value may be NULL.
     if (function.isA(Set.of(SqlKind.LEAD, SqlKind.LAG))
         && !type.isNullable()
-        && deriveType(scope, function.operand(0)).isNullable()) {
+        && (passesOn(function.operand(0), isRolledUp)
+            || deriveType(scope, function.operand(0)).isNullable()
+            || deriveType(scope, function.operand(1)).isNullable())) {
       throw new Mistake(
           function,
           "lag and lead take no default for a value that can be NULL. Leave it out, or write lead(coalesce(score, 0), 1, 0).");
+    }
+    if (function.isA(Set.of(SqlKind.COUNT, SqlKind.LEAD, SqlKind.LAG))
+        || Trees.own(function).noneMatch(isRolledUp)) {
+      return type;
+    }
+    RelDataType nullable = typeFactory.createTypeWithNullability(type, true);
+    setValidatedNodeType(over, nullable);
+    setValidatedNodeType(function, nullable);
+    return nullable;
+  }
+
+  /** Whether the value is NULL where some part of it that passes the test is. */
+  private static boolean passesOn(SqlNode value, Predicate<SqlNode> isNull) {
+    boolean absorbs =
+        value instanceof SqlCase || (value instanceof SqlCall call && Operators.isAggregate(call));
+    return isNull.test(value)
+        || (!absorbs && Trees.parts(value).stream().anyMatch(part -> passesOn(part, isNull)));
+  }
+
+  /** Calcite lets USING compare anything. */
+  @Override
+  protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
+    super.validateJoin(join, scope);
+    for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
+      checkComparable(
+          join,
+          Stream.of(join.getLeft(), join.getRight())
+              .map(
+                  side ->
+                      Objects.requireNonNull(getNamespace(side))
+                          .getRowType()
+                          .getField(name, true, false))
+              .filter(Objects::nonNull)
+              .map(RelDataTypeField::getType)
+              .toList());
     }
   }
 
@@ -191,40 +353,45 @@ final class Validator extends SqlValidatorImpl {
   }
 
   private void checkComparable(SqlValidatorScope scope, SqlCall call) {
-    List<String> kinds =
+    checkComparable(
+        call,
         call.getOperandList().stream()
             .flatMap(
                 operand -> (operand instanceof SqlNodeList list ? list : List.of(operand)).stream())
-            .map(operand -> kind(scope, operand))
-            .filter(kind -> !kind.isEmpty())
-            .distinct()
-            .toList();
-    if (kinds.size() > 1) {
-      throw new Mistake(
-          call,
-          "This compares %s with %s. Text needs single quotes, and CAST converts a value."
-              .formatted(kinds.get(0), kinds.get(1)));
+            .filter(operand -> !SqlUtil.isNullLiteral(operand, false))
+            .map(operand -> deriveType(scope, operand))
+            .toList());
+  }
+
+  /** Rows and subqueries are compared column by column. */
+  private static void checkComparable(SqlNode comparison, List<RelDataType> types) {
+    Map<Integer, String> kinds = new HashMap<>();
+    for (RelDataType type : types) {
+      for (Ord<RelDataType> column :
+          Ord.zip(type.isStruct() ? RelOptUtil.getFieldTypeList(type) : List.of(type))) {
+        String kind = kind(column.e);
+        String first = kind.isEmpty() ? null : kinds.putIfAbsent(column.i, kind);
+        if (first != null && !first.equals(kind)) {
+          throw new Mistake(
+              comparison,
+              "This compares %s with %s. Text needs single quotes, and CAST converts a value."
+                  .formatted(first, kind));
+        }
+      }
     }
   }
 
   private void checkNumbers(SqlValidatorScope scope, SqlCall call) {
     for (SqlNode operand : call.getOperandList()) {
-      if (kind(scope, operand).equals("text")) {
+      if (!SqlUtil.isNullLiteral(operand, false) && Types.isText(deriveType(scope, operand))) {
         throw new Mistake(
             operand, "This is text where a number is needed. Use CAST(... AS DOUBLE).");
       }
     }
   }
 
-  /** In a user's words; empty for NULL and for rows of several values. */
-  private String kind(SqlValidatorScope scope, SqlNode operand) {
-    if (SqlUtil.isNullLiteral(operand, false)) {
-      return "";
-    }
-    RelDataType type = deriveType(scope, operand);
-    if (type.isStruct() && type.getFieldCount() == 1) {
-      type = type.getFieldList().getFirst().getType();
-    }
+  /** In a user's words; empty for NULL. */
+  private static String kind(RelDataType type) {
     ColumnType column =
         type.getSqlTypeName() == SqlTypeName.NULL ? null : Types.columnType(type).orElse(null);
     return switch (column) {

@@ -4,21 +4,16 @@ import java.util.List;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
-import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.logical.LogicalCorrelate;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.scan.Rewrite;
 
@@ -82,7 +77,8 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
     RelNode domain = Rels.distinct(sourceOf(Rels.project(left, keys)));
     var keyed = new KeyedSubQuery(outer, values, domain);
     RelNode joined = keyed.join(left, keys, query, join.getJoinType());
-    boolean canCopy = mayCopy && isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
+    boolean canCopy =
+        mayCopy && OpenChoices.isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
     return canCopy || !keyed.readsDomain() ? joined : null;
   }
 
@@ -102,27 +98,5 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
                 <= Rels.width(join.getLeft())
         ? sourceOf(Rels.project(join.getLeft(), project.getProjects()))
         : keys;
-  }
-
-  /** Whether a second reading gives the same rows, though scans give theirs in any order. */
-  private static boolean isRepeatable(RelNode rows) {
-    return !Rels.contains(
-        rows,
-        operator ->
-            switch (operator) {
-              case Sort sort -> sort.fetch != null || sort.offset != null;
-              case Project project -> project.containsOver();
-              case Aggregate groups ->
-                  groups.getAggCallList().stream().anyMatch(Decorrelate::dependsOnOrder);
-              default -> false;
-            });
-  }
-
-  private static boolean dependsOnOrder(AggregateCall call) {
-    SqlKind kind = call.getAggregation().getKind();
-    return kind == SqlKind.LISTAGG
-        || (SqlTypeUtil.isApproximateNumeric(call.getType())
-            && kind != SqlKind.MIN
-            && kind != SqlKind.MAX);
   }
 }

@@ -13,6 +13,7 @@ import org.seqshard.wire.Field;
 
 /**
  * Decides any other condition on the sample alone, such as LIKE, once a sample and not once a row.
+ * It is then tried on samples that have no such rows, so it must be {@link Harmless}.
  */
 record FeedFromSampleNames(Slots slots) implements Rewrite {
   @Override
@@ -30,7 +31,8 @@ record FeedFromSampleNames(Slots slots) implements Rewrite {
     List<Integer> read = RelOptUtil.InputFinder.bits(conjunct).asList();
     if (read.size() != 1
         || !view.spec().columns().get(read.getFirst()).is(Field.SAMPLE)
-        || RexUtil.containsCorrelation(conjunct)) {
+        || RexUtil.containsCorrelation(conjunct)
+        || !Harmless.on(view.scan(), conjunct)) {
       return conjunct;
     }
     var reader = new ConditionReader(view, slots);

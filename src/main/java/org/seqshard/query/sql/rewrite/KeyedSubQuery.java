@@ -193,7 +193,7 @@ final class KeyedSubQuery {
   private RelNode keyed(Sort sort) {
     RelNode input = keyed(sort.getInput());
     if (sort.offset == null && sort.fetch == null) {
-      return input;
+      return sort.copy(sort.getTraitSet(), List.of(input));
     }
     RelBuilder builder = Rels.builder(input);
     RexNode rowNumber =

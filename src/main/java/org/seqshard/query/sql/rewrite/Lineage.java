@@ -2,6 +2,7 @@ package org.seqshard.query.sql.rewrite;
 
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.calcite.plan.hep.HepRelVertex;
 import org.apache.calcite.rel.BiRel;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
@@ -16,6 +17,7 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.SmallTableRel;
 import org.seqshard.query.sql.scan.Types;
@@ -51,7 +53,8 @@ record Lineage(RelNode operator, int column) {
   List<Lineage> sources() {
     return switch (operator) {
       case Project project -> read(project, project.getProjects().get(column));
-      case Filter _, Sort _, Join _, Correlate _ -> List.of(ofInputs(operator, column));
+      case HepRelVertex vertex -> List.of(new Lineage(vertex.getCurrentRel(), column));
+      case Filter _, Sort _, OnceRel _, Join _, Correlate _ -> List.of(ofInputs(operator, column));
       case Aggregate groups when column < groups.getGroupCount() ->
           List.of(ofInputs(groups, groups.getGroupSet().nth(column)));
       case SetOp set -> set.getInputs().stream().map(input -> new Lineage(input, column)).toList();

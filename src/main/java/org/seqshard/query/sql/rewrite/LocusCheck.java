@@ -1,18 +1,14 @@
 package org.seqshard.query.sql.rewrite;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Intersect;
-import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Minus;
-import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
@@ -20,7 +16,6 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.sql.SqlKind;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Bindings;
 import org.seqshard.query.sql.scan.Bounds;
 import org.seqshard.query.sql.scan.Condition;
@@ -40,8 +35,6 @@ public record LocusCheck(Condition a, Condition b) {
           SqlKind.NOT_EQUALS,
           SqlKind.IS_DISTINCT_FROM,
           SqlKind.IS_NOT_DISTINCT_FROM);
-  private static final Set<SqlKind> DIFFERENCES =
-      Set.of(SqlKind.NOT_EQUALS, SqlKind.LESS_THAN, SqlKind.GREATER_THAN);
 
   public void run(Bindings bindings) {
     var bounds = new Bounds(bindings);
@@ -70,11 +63,16 @@ public record LocusCheck(Condition a, Condition b) {
   /** Of a plan whose scans have their conditions. Refuses at once what no value could make true. */
   static List<LocusCheck> findIn(RelNode plan) {
     List<LocusCheck> checks = new ArrayList<>();
+    var origins = new Origins(plan);
     Rewrite visit =
         operator -> {
-          for (List<Lineage> loci : comparedIn(operator)) {
-            checks.add(new LocusCheck(rowsOf(loci.getFirst()), rowsOf(loci.getLast())));
-            refuseKeptApart(operator, loci);
+          for (List<Lineage> loci : comparedIn(operator, origins)) {
+            checks.add(
+                new LocusCheck(rowsOf(loci.getFirst(), origins), rowsOf(loci.getLast(), origins)));
+            Field apart = new KeptApart(plan, origins, operator, loci).by();
+            if (apart != null) {
+              throw neverTrue(apart);
+            }
           }
           return operator;
         };
@@ -83,7 +81,7 @@ public record LocusCheck(Condition a, Condition b) {
     return checks;
   }
 
-  private static List<List<Lineage>> comparedIn(RelNode operator) {
+  private static List<List<Lineage>> comparedIn(RelNode operator, Origins origins) {
     List<List<Lineage>> pairs = new ArrayList<>();
     if (operator instanceof Intersect || operator instanceof Minus) {
       for (RelDataTypeField column : operator.getRowType().getFieldList()) {
@@ -101,7 +99,7 @@ public record LocusCheck(Condition a, Condition b) {
               pairs.add(
                   call.getOperands().stream()
                       .filter(operand -> Types.isLocus(operand.getType()))
-                      .flatMap(operand -> read(operator, operand).stream())
+                      .flatMap(operand -> origins.read(operator, operand).stream())
                       .toList());
             }
             return super.visitCall(call);
@@ -111,50 +109,14 @@ public record LocusCheck(Condition a, Condition b) {
     return pairs;
   }
 
-  /** The region nearest to a locus has its sample and chrom. */
-  private static List<Lineage> read(RelNode operator, RexNode locus) {
-    return locus instanceof RexCall call && call.getOperator().equals(Functions.NEAREST)
-        ? read(operator, call.getOperands().getFirst())
-        : Lineage.read(operator, locus);
-  }
-
-  private static Condition rowsOf(Lineage locus) {
+  private static Condition rowsOf(Lineage locus, Origins origins) {
     if (locus.operator() instanceof ScanRel scan) {
       return new Condition.All(scan.spec().left().conditions());
     }
-    List<Lineage> sources =
-        locus.operator() instanceof Project project
-            ? read(project, project.getProjects().get(locus.column()))
-            : locus.sources();
+    List<Lineage> sources = origins.sources(locus);
     return sources.isEmpty()
         ? Condition.All.ALWAYS
-        : ConditionReader.combine(false, sources.stream().map(LocusCheck::rowsOf).toList());
-  }
-
-  /** As by {@code a.sample <> b.sample}. */
-  private static void refuseKeptApart(RelNode operator, List<Lineage> loci) {
-    Set<RelNode> tables = Set.copyOf(Lists.transform(loci, locus -> origin(locus).operator()));
-    if (!(operator instanceof Join join) || tables.size() < 2) {
-      return;
-    }
-    for (RexNode conjunct : RelOptUtil.conjunctions(join.getCondition())) {
-      if (conjunct instanceof RexCall call && call.isA(DIFFERENCES)) {
-        List<Lineage> columns =
-            call.getOperands().stream()
-                .flatMap(operand -> Lineage.read(join, operand).stream())
-                .map(LocusCheck::origin)
-                .toList();
-        for (Field field : List.of(Field.SAMPLE, Field.CHROM)) {
-          if (tables.equals(Set.copyOf(Lists.transform(columns, Lineage::operator)))
-              && columns.stream().allMatch(column -> column.isScanned(field))) {
-            throw neverTrue(field);
-          }
-        }
-      }
-    }
-  }
-
-  private static Lineage origin(Lineage column) {
-    return column.sources().size() == 1 ? origin(column.sources().getFirst()) : column;
+        : ConditionReader.combine(
+            false, sources.stream().map(source -> rowsOf(source, origins)).toList());
   }
 }

@@ -18,9 +18,11 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.tools.RelBuilder;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanColumn;
 import org.seqshard.query.sql.scan.ScanRel;
@@ -89,6 +91,9 @@ record PushCounts() implements Rewrite {
     if (call.getAggregation().getKind() == SqlKind.COUNT) {
       filter = builder.and(filter, builder.and(operands.stream().map(builder::isNotNull).toList()));
       sum = builder.aggregateCall(SqlStdOperatorTable.SUM0, weight);
+    } else if (SqlTypeUtil.isApproximateNumeric(call.getType())) {
+      // A product would be rounded.
+      sum = builder.aggregateCall(Functions.WEIGHTED_SUM, operands.getFirst(), weight);
     } else {
       RexNode product = builder.call(SqlStdOperatorTable.MULTIPLY, operands.getFirst(), weight);
       sum = builder.aggregateCall(call.getAggregation(), product);

@@ -3,6 +3,7 @@ package org.seqshard.query.sql.rewrite;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.logical.LogicalCorrelate;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql2rel.RelFieldTrimmer;
@@ -23,6 +24,16 @@ public final class PushProjection extends RelFieldTrimmer {
   public TrimResult trimFields(
       LogicalCorrelate join, ImmutableBitSet used, Set<RelDataTypeField> extra) {
     return trimFields((RelNode) join, used, extra);
+  }
+
+  /** Calcite's own merges an OFFSET into a LIMIT below it, which then gives too many rows. */
+  @Override
+  public TrimResult trimFields(Sort sort, ImmutableBitSet used, Set<RelDataTypeField> extra) {
+    if (sort.offset == null || sort.fetch != null || !sort.getSortExps().isEmpty()) {
+      return super.trimFields(sort, used, extra);
+    }
+    TrimResult input = trimChild(sort, sort.getInput(), used, Set.of());
+    return result(sort.copy(sort.getTraitSet(), List.of(input.left)), input.right);
   }
 
   public TrimResult trimFields(

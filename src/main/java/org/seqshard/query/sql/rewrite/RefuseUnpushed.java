@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.rewrite;
 
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,8 +14,10 @@ import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.language.Functions;
@@ -51,7 +54,9 @@ public final class RefuseUnpushed implements Rewrite {
                   "A search of matches takes one pam = '...' and one pam5 = '...', each joined to its motifs by AND.");
             }
             if (call.isA(SqlKind.COMPARISON)
-                || call.isA(SqlKind.SEARCH)
+                || call.isA(
+                    Set.of(SqlKind.SEARCH, SqlKind.LIKE, SqlKind.STARTS_WITH, SqlKind.ENDS_WITH))
+                || (call.isA(SqlKind.CAST) && SqlTypeUtil.isBoolean(call.getType()))
                 || call.getOperator().equals(Functions.IN_SET)) {
               requireBound(operator, call);
             }
@@ -60,7 +65,10 @@ public final class RefuseUnpushed implements Rewrite {
         });
   }
 
-  /** Follows a value down to all that it is computed from. A count or a rank is a new value. */
+  /**
+   * Follows a value down to all that it is computed from. A plain count of a column counts only
+   * rows.
+   */
   private void requireBound(Lineage value) {
     if (!followed.add(value)) {
       return;
@@ -74,8 +82,9 @@ public final class RefuseUnpushed implements Rewrite {
       case Project project -> requireBound(project, project.getProjects().get(value.column()));
       case Aggregate groups when value.column() >= groups.getGroupCount() -> {
         AggregateCall call = groups.getAggCallList().get(value.column() - groups.getGroupCount());
-        if (call.getAggregation().getKind() != SqlKind.COUNT) {
-          call.getArgList().forEach(column -> requireBound(Lineage.ofInputs(groups, column)));
+        if (call.getAggregation().getKind() != SqlKind.COUNT || call.isDistinct()) {
+          Iterables.concat(call.getArgList(), call.getCollation().getKeys())
+              .forEach(column -> requireBound(Lineage.ofInputs(groups, column)));
         }
       }
       default -> value.sources().forEach(this::requireBound);
@@ -85,7 +94,11 @@ public final class RefuseUnpushed implements Rewrite {
   private void requireBound(RelNode operator, RexNode value) {
     if (value instanceof RexInputRef column) {
       requireBound(Lineage.ofInputs(operator, column.getIndex()));
-    } else if (value instanceof RexCall call && !call.isA(SqlKind.COUNT)) {
+    }
+    if (value instanceof RexOver over) {
+      over.getWindow().orderKeys.forEach(key -> requireBound(operator, key.left));
+    }
+    if (value instanceof RexCall call && !call.isA(SqlKind.COUNT)) {
       call.getOperands().forEach(operand -> requireBound(operator, operand));
     }
   }

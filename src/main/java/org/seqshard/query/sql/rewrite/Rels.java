@@ -72,8 +72,8 @@ public final class Rels {
         .toList();
   }
 
-  /** Lists and maps can be neither sorted nor grouped. */
-  static boolean isCollection(RexNode value) {
+  /** Calcite can neither sort nor group lists and maps reliably. */
+  public static boolean isCollection(RexNode value) {
     return SqlTypeUtil.isCollection(value.getType()) || SqlTypeUtil.isMap(value.getType());
   }
 

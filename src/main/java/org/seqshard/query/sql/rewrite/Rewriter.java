@@ -27,6 +27,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
           CoreRules.FILTER_PROJECT_TRANSPOSE,
           CoreRules.FILTER_INTO_JOIN,
           CoreRules.JOIN_CONDITION_PUSH,
+          CoreRules.FILTER_SORT_TRANSPOSE,
           CoreRules.FILTER_CORRELATE,
           CoreRules.FILTER_AGGREGATE_TRANSPOSE,
           CoreRules.FILTER_SET_OP_TRANSPOSE,
@@ -34,9 +35,9 @@ public record Rewriter(Slots slots, boolean pushdown) {
           PruneEmptyRules.JOIN_LEFT_INSTANCE,
           PruneEmptyRules.JOIN_RIGHT_INSTANCE);
 
-  /** Both find a motif for a side of a join: under an OR that spans it, or through its keys. */
+  /** Finds a motif for a side of a join through its keys, as far as {@link Metadata} lets it. */
   private static final List<RelOptRule> IMPLY_FILTERS =
-      List.of(CoreRules.EXPAND_JOIN_DISJUNCTION_LOCAL, CoreRules.JOIN_PUSH_TRANSITIVE_PREDICATES);
+      List.of(CoreRules.JOIN_PUSH_TRANSITIVE_PREDICATES);
 
   /** Calcite can imply the same filter for ever, if it is simplified on its way down. */
   private static final int MAX_IMPLICATIONS = 128;
@@ -72,6 +73,9 @@ public record Rewriter(Slots slots, boolean pushdown) {
     if (Rels.contains(plan, Correlate.class::isInstance)) {
       plan = lowerFilters(everywhere(plan, new Decorrelate(true)));
     }
+    if (!slots.feeds().contains(query)) {
+      plan = ReadOnce.whereStillNeeded(plan, slots.feeds());
+    }
     plan = apply(plan, TO_SUMS_AND_COUNTS);
     if (pushdown) {
       plan = everywhere(plan, new FeedFromSampleNames(slots));
@@ -101,7 +105,9 @@ public record Rewriter(Slots slots, boolean pushdown) {
   }
 
   private RelNode lowerFilters(RelNode plan) {
-    RelNode implied = apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS);
+    RelNode implied =
+        everywhere(
+            apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS), new ImplyFromOr());
     RelNode keyed = apply(apply(implied, LOWER_FILTERS), List.of(CoreRules.JOIN_PUSH_EXPRESSIONS));
     return apply(everywhere(keyed, new FeedFromJoin(slots, pushdown)), LOWER_FILTERS);
   }

@@ -26,6 +26,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.tools.RelBuilder;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -86,6 +87,9 @@ final class SubQueryJoiner extends RexShuttle {
 
   @Override
   public RexNode visitSubQuery(RexSubQuery subQuery) {
+    if (SqlTypeUtil.isNull(subQuery.getType())) {
+      return rex.makeNullLiteral(subQuery.getType());
+    }
     RexNode value =
         switch (subQuery.getKind()) {
           case SCALAR_QUERY ->
@@ -169,6 +173,14 @@ final class SubQueryJoiner extends RexShuttle {
           enoughToExist(sort.getInput());
       default -> Rels.isCorrelated(query) ? query : Rels.builder(query).limit(0, 1).build();
     };
+  }
+
+  /** Whether the subquery is read both for a witness and for its NULLs. */
+  static boolean readsTwice(RexSubQuery test, boolean isConjunct) {
+    return test.getType().isNullable()
+        && (test.getOperator() instanceof SqlQuantifyOperator any
+            ? any.comparisonKind == SqlKind.EQUALS
+            : test.isA(SqlKind.IN) && !isConjunct);
   }
 
   /** IN, or a comparison with ANY. Calcite has written ALL as NOT ANY. */

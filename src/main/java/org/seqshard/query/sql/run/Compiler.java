@@ -2,10 +2,10 @@ package org.seqshard.query.sql.run;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.calcite.adapter.enumerable.EnumerableCalc;
 import org.apache.calcite.adapter.enumerable.EnumerableHashJoin;
 import org.apache.calcite.adapter.enumerable.EnumerableLimit;
-import org.apache.calcite.adapter.enumerable.EnumerableLimitSort;
 import org.apache.calcite.adapter.enumerable.EnumerableRel;
 import org.apache.calcite.adapter.enumerable.EnumerableRules;
 import org.apache.calcite.adapter.enumerable.EnumerableSort;
@@ -32,11 +32,10 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgram;
 import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.validate.SqlUserDefinedAggFunction;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.rewrite.Rewriter;
+import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.ScanSpec;
 import org.seqshard.query.sql.scan.SmallTable;
@@ -44,7 +43,7 @@ import org.seqshard.query.sql.scan.SmallTableRel;
 
 /** Picks Calcite's implementation of each operator, and puts a {@link Guard} before it. */
 public final class Compiler {
-  private static final long ALL_ROWS = Long.MAX_VALUE;
+
   private static final int ACCUMULATOR_BYTES = 48;
 
   /** A few exact sums. */
@@ -64,7 +63,8 @@ public final class Compiler {
             List.of(CoreRules.AGGREGATE_EXPAND_DISTINCT_AGGREGATES));
     plan =
         Rewriter.apply(
-            new GuardFrames().everywhere(new LowerSums().everywhere(plan)),
+            new GuardFrames()
+                .everywhere(new LowerKeys().everywhere(new LowerTotals().everywhere(plan))),
             List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
     return (EnumerableRel)
         implement(new LowerCalls().everywhere(new LowerSequences().everywhere(plan)));
@@ -87,12 +87,16 @@ public final class Compiler {
       case LowerSequences.Fetch _ ->
           StepRel.after(
               inputs.getFirst(), new SequenceFetch(operator.getRowType().getFieldCount()));
+      case OnceRel once ->
+          StepRel.after(
+              keeping("A WITH table or subquery that is read twice", inputs.getFirst()),
+              new StoredRows(once.number()));
       case Sort sort -> sort(sort, inputs.getFirst());
       // With no keys this is a nested loop that reads its right input once, which Calcite's is not.
       case Join join ->
           EnumerableHashJoin.create(
               passing(inputs.get(0)),
-              keeping("A join", inputs.get(1), ALL_ROWS),
+              keeping("A join", inputs.get(1)),
               checkingEachPair(join),
               join.getVariablesSet(),
               join.getJoinType());
@@ -165,15 +169,16 @@ public final class Compiler {
     }
     if (sort.fetch == null) {
       RelNode sorted =
-          EnumerableSort.create(
-              keeping("ORDER BY", input, ALL_ROWS), sort.getCollation(), null, null);
+          EnumerableSort.create(keeping("ORDER BY", input), sort.getCollation(), null, null);
       return sort.offset == null ? sorted : EnumerableLimit.create(sorted, sort.offset, null);
     }
     long top =
         RexLiteral.longValue(sort.fetch)
             + (sort.offset == null ? 0 : RexLiteral.longValue(sort.offset));
-    return EnumerableLimitSort.create(
-        keeping("ORDER BY", input, top), sort.getCollation(), sort.offset, sort.fetch);
+    var first =
+        new TopRows(
+            sort.getRowType().getFieldCount(), sort.getCollation().getFieldCollations(), top);
+    return EnumerableLimit.create(StepRel.after(input, first), sort.offset, null);
   }
 
   private static RelNode grouping(Aggregate groups, RelNode input) {
@@ -182,7 +187,7 @@ public final class Compiler {
         new Guard(
             "GROUP BY",
             input.getRowType().getFieldCount(),
-            calls.stream().anyMatch(Compiler::growsWithRows) ? ALL_ROWS : 0,
+            calls.stream().anyMatch(Compiler::growsWithRows),
             groups.getGroupSets().stream().map(ImmutableBitSet::toArray).toList(),
             calls.stream().mapToInt(Compiler::groupBytes).sum(),
             Percentile.BYTES_A_ROW
@@ -195,29 +200,41 @@ public final class Compiler {
   }
 
   private static int groupBytes(AggregateCall call) {
-    boolean ours = call.getAggregation() instanceof SqlUserDefinedAggFunction;
-    return ours && !LowerAggregates.runs(call, CheckedSum.class)
-        ? STATISTIC_BYTES
-        : ACCUMULATOR_BYTES;
+    boolean statistic =
+        Stream.of(
+                Variance.VarPop.class,
+                Variance.VarSamp.class,
+                Variance.StddevPop.class,
+                Variance.StddevSamp.class,
+                Correlation.class,
+                Percentile.class,
+                CoveredBases.class,
+                JoinedTexts.DistinctTexts.class)
+            .anyMatch(own -> LowerAggregates.runs(call, own));
+    return statistic ? STATISTIC_BYTES : ACCUMULATOR_BYTES;
   }
 
   private static boolean growsWithRows(AggregateCall call) {
-    return call.getAggregation().getKind() == SqlKind.LISTAGG
+    return LowerAggregates.runs(call, JoinedTexts.class)
         || LowerAggregates.runs(call, CoveredBases.class)
-        || LowerAggregates.runs(call, DistinctTexts.class)
+        || LowerAggregates.runs(call, JoinedTexts.DistinctTexts.class)
         || !call.getCollation().getKeys().isEmpty();
   }
 
   private static RelNode passing(RelNode input) {
-    return keeping("", input, 0);
+    return guarded("", input, false);
   }
 
   private static List<RelNode> keeping(String holder, List<RelNode> inputs) {
-    return inputs.stream().map(input -> keeping(holder, input, ALL_ROWS)).toList();
+    return inputs.stream().map(input -> keeping(holder, input)).toList();
   }
 
-  private static RelNode keeping(String holder, RelNode input, long rows) {
+  private static RelNode keeping(String holder, RelNode input) {
+    return guarded(holder, input, true);
+  }
+
+  private static RelNode guarded(String holder, RelNode input, boolean holdsRows) {
     return StepRel.after(
-        input, new Guard(holder, input.getRowType().getFieldCount(), rows, List.of(), 0, 0));
+        input, new Guard(holder, input.getRowType().getFieldCount(), holdsRows, List.of(), 0, 0));
   }
 }

@@ -26,16 +26,21 @@ public final class Correlation {
   }
 
   public static @Nullable Double result(Correlation group) {
+    if (isConstant(group.x) || isConstant(group.y)) {
+      return null;
+    }
     if (!group.x.finite || !group.y.finite) {
       return Double.NaN;
     }
     BigDecimal scale = group.x.scatter().multiply(group.y.scatter()).sqrt(MathContext.DECIMAL128);
-    return scale.signum() == 0
-        ? null
-        : group
-            .x
-            .scatter(group.y, group.products)
-            .divide(scale, MathContext.DECIMAL128)
-            .doubleValue();
+    return group
+        .x
+        .scatter(group.y, group.products)
+        .divide(scale, MathContext.DECIMAL128)
+        .doubleValue();
+  }
+
+  private static boolean isConstant(Variance values) {
+    return values.finite && values.scatter().signum() == 0;
   }
 }

@@ -1,6 +1,7 @@
 package org.seqshard.query.sql.run;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -33,6 +34,8 @@ public final class Execution implements Bindings, AutoCloseable {
   private final IdentityHashMap<Step, Map<Locus, String>> sequences = new IdentityHashMap<>(2);
   private final Set<RowSource> open = new HashSet<>();
   private final NamedChroms chroms = new NamedChroms();
+  private final Map<Integer, List<@Nullable Object>> storedRows = new HashMap<>();
+  private MemoryBudget.@Nullable Holding aggregates;
 
   /** The lifted values fill the first slots, and the feeds fill the rest when first asked. */
   public Execution(
@@ -126,6 +129,19 @@ public final class Execution implements Bindings, AutoCloseable {
   /** The letters that each {@link SequenceFetch} has for its present rows. */
   IdentityHashMap<Step, Map<Locus, String>> sequences() {
     return sequences;
+  }
+
+  /** The rows of each {@link StoredRows} that has run, by its number. */
+  Map<Integer, List<@Nullable Object>> storedRows() {
+    return storedRows;
+  }
+
+  /** For what aggregates keep beyond their fixed size, which no {@link Guard} can foresee. */
+  MemoryBudget.Holding aggregates() {
+    if (aggregates == null) {
+      aggregates = memory.holdAfresh(this, "An aggregate");
+    }
+    return aggregates;
   }
 
   Cancellation cancellation() {

@@ -17,13 +17,18 @@ import org.seqshard.common.MemoryBudget;
  * for the one, and charges to the other what the operator will keep of the rows that pass.
  *
  * @param holder the operator, as an error names it
- * @param heldRows how many rows it keeps whole
+ * @param holdsRows whether it keeps the rows whole
  * @param groupings the sets of columns whose distinct values it keeps
  * @param groupBytes what it keeps with each such value
  * @param rowBytes what else it keeps of every row
  */
 record Guard(
-    String holder, int columns, long heldRows, List<int[]> groupings, int groupBytes, int rowBytes)
+    String holder,
+    int columns,
+    boolean holdsRows,
+    List<int[]> groupings,
+    int groupBytes,
+    int rowBytes)
     implements Step {
   /** A map's entry, the key and the list that it points to. */
   private static final int ENTRY_BYTES = 160;
@@ -45,7 +50,7 @@ record Guard(
     private final MemoryBudget.Holding holding;
     private final ValueSizes sizes = new ValueSizes();
     private final LongHashSet groups = new LongHashSet();
-    private long rows;
+
     private @Nullable Object row;
 
     Meter(
@@ -65,11 +70,8 @@ record Guard(
       }
       row = super.current();
       long bytes = rowBytes;
-      if (rows++ < heldRows) {
-        bytes += ENTRY_BYTES;
-        for (int column = 0; column < columns; column++) {
-          bytes += sizes.of(Rows.cell(row, column, columns));
-        }
+      if (holdsRows) {
+        bytes += ENTRY_BYTES + sizes.ofRow(row, columns);
       }
       for (int i = 0; i < groupings.size(); i++) {
         bytes += bytesIfNew(i, groupings.get(i));

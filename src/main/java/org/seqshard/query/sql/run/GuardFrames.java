@@ -43,7 +43,7 @@ final class GuardFrames implements Rewrite {
           public RexNode visitOver(RexOver over) {
             if (!over.getWindow().getLowerBound().isUnboundedPreceding()) {
               checks.add(
-                  LowerSums.over(
+                  LowerTotals.over(
                       rex,
                       LowerAggregates.function("Check", new Check(), type),
                       type,

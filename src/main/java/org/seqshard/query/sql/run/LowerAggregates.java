@@ -1,14 +1,12 @@
 package org.seqshard.query.sql.run;
 
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.schema.AggregateFunction;
-import org.apache.calcite.schema.impl.AggregateFunctionImpl;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -62,12 +60,12 @@ final class LowerAggregates implements Rewrite {
     if (spread != null) {
       return callTo(spread, call, call.isDistinct());
     }
-    // This class and CoveredBases are themselves blind to repeated rows.
-    boolean distinctTexts =
-        call.isDistinct()
-            && call.getAggregation().getKind() == SqlKind.LISTAGG
-            && call.getArgList().size() == 2;
-    return distinctTexts ? callTo(DistinctTexts.class, call, false) : call;
+    if (call.getAggregation().getKind() == SqlKind.LISTAGG) {
+      // The first is itself blind to repeated rows, as CoveredBases is.
+      return callTo(
+          call.isDistinct() ? JoinedTexts.DistinctTexts.class : JoinedTexts.class, call, false);
+    }
+    return call;
   }
 
   static boolean runs(AggregateCall lowered, Class<?> implementation) {
@@ -75,10 +73,7 @@ final class LowerAggregates implements Rewrite {
   }
 
   static SqlUserDefinedAggFunction function(Class<?> implementation, RelDataType type) {
-    return function(
-        implementation.getSimpleName(),
-        Objects.requireNonNull(AggregateFunctionImpl.create(implementation)),
-        type);
+    return function(implementation.getSimpleName(), OwnAggregate.of(implementation), type);
   }
 
   static SqlUserDefinedAggFunction function(

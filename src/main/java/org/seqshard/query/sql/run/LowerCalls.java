@@ -32,11 +32,6 @@ import org.seqshard.query.sql.scan.Types;
 
 /** Replaces our functions by calls that Calcite can generate, and its unsafe ones by safe ones. */
 final class LowerCalls implements Rewrite {
-  private static final Map<SqlKind, SqlOperator> REFUSING_OVERFLOW =
-      Map.of(
-          SqlKind.PLUS, SqlStdOperatorTable.CHECKED_PLUS,
-          SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
-          SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY);
   private static final Map<SqlOperator, String> METHODS =
       Map.of(
           Functions.OVERLAP_LENGTH,
@@ -66,7 +61,7 @@ final class LowerCalls implements Rewrite {
   @Override
   public RelNode apply(RelNode operator) {
     RexBuilder rex = operator.getCluster().getRexBuilder();
-    RelNode lowered = operator.accept(new Calls(rex));
+    RelNode lowered = LowerStandardCalls.in(operator).accept(new Calls(rex));
     if (lowered instanceof Project project) {
       List<RexNode> columns =
           project.getProjects().stream().map(column -> oneZero(rex, column)).toList();
@@ -157,10 +152,7 @@ final class LowerCalls implements Rewrite {
       if (BUILDING_TEXT.contains(operator)) {
         return shortText(call.clone(type, operands.stream().map(this::shortText).toList()));
       }
-      SqlOperator checked = REFUSING_OVERFLOW.get(call.getKind());
-      return checked != null && SqlTypeUtil.isIntType(type)
-          ? rex.makeCall(type, checked, operands)
-          : RexUtil.flatten(rex, call);
+      return RexUtil.flatten(rex, call);
     }
 
     private RexNode locusCall(RexCall call, LocusCall parts) {

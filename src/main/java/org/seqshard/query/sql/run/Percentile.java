@@ -33,6 +33,12 @@ public final class Percentile {
     double place = group.fraction * (sorted.length - 1);
     double below = sorted[(int) place];
     double above = sorted[(int) Math.ceil(place)];
-    return below == above ? below : below + (place - (int) place) * (above - below);
+    if (Double.compare(below, above) == 0) {
+      return below;
+    }
+    double part = place - (int) place;
+    return Double.isFinite(above - below)
+        ? below + part * (above - below)
+        : (1 - part) * below + part * above;
   }
 }

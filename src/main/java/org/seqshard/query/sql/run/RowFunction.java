@@ -15,22 +15,28 @@ import org.apache.calcite.linq4j.tree.Expressions;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.schema.FunctionParameter;
 import org.apache.calcite.schema.ImplementableFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.ReturnTypes;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.SqlUserDefinedFunction;
 
 /**
- * Generates a call to a method of {@link RowFunctions} or {@link Casts}, or null if any operand is
- * null.
+ * Generates a call to a method of {@link RowFunctions}, {@link Casts}, {@link Numbers} or {@link
+ * Texts}, or null if any operand is null.
  */
 record RowFunction(Method method) implements ImplementableFunction {
   static RexNode call(RexBuilder rex, RelDataType type, String name, List<RexNode> operands) {
+    if (operands.stream()
+        .anyMatch(operand -> RexUtil.isNull(operand) || SqlTypeUtil.isNull(operand.getType()))) {
+      return rex.makeNullLiteral(type);
+    }
     Method method =
-        Stream.of(RowFunctions.class, Casts.class)
+        Stream.of(RowFunctions.class, Casts.class, Numbers.class, Texts.class)
             .flatMap(functions -> Stream.of(functions.getMethods()))
             .filter(m -> m.getName().equals(name))
             .collect(MoreCollectors.onlyElement());

@@ -65,6 +65,7 @@ final class Lexer {
       case ';' -> Token.SEMICOLON;
       case '=', '<', '>', '!' -> comparison();
       case ':' -> at(":") ? cast() : Token.OTHER;
+      case '/' -> slash();
       case '?' -> throw refuse("A query takes no parameters. Write the value in its place.");
       case '`' -> throw refuse("Put names in double quotes, and text in single quotes.");
       default -> isWordChar(first) ? wordOrNumber(first) : Token.OTHER;
@@ -82,7 +83,7 @@ final class Lexer {
     while (end < sql.length()) {
       if (Character.isWhitespace(sql.charAt(end))) {
         end++;
-      } else if (sql.startsWith("--", end) || sql.startsWith("//", end)) {
+      } else if (sql.startsWith("--", end)) {
         while (end < sql.length() && !at("\r\n")) {
           end++;
         }
@@ -102,6 +103,14 @@ final class Lexer {
       end = after(mark, end + 1, "This quote is never closed.");
     }
     return token;
+  }
+
+  /** Calcite would take the rest of the line for a comment. */
+  private Token slash() {
+    if (at("/")) {
+      throw refuse("There is no \"//\". Integers divide with /, and a comment starts with --.");
+    }
+    return Token.OTHER;
   }
 
   private Token comparison() {

@@ -1,0 +1,110 @@
+package org.seqshard.query.sql.language;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a name after GROUP BY means a column, or an alias of the select list. */
+final class Aliases extends SqlShuttle {
+  private final Validator validator;
+  private final SqlSelect select;
+  private final boolean keysAreColumns;
+
+  private Aliases(Validator validator, SqlSelect select, boolean keysAreColumns) {
+    this.validator = validator;
+    this.select = select;
+    this.keysAreColumns = keysAreColumns;
+  }
+
+  /**
+   * Names the table of each column within an aggregate, a FILTER or a window, so that no alias can
+   * hide it.
+   */
+  static SqlNode spareColumns(Validator validator, SqlSelect select, SqlNode clause) {
+    return Objects.requireNonNull(clause.accept(new Aliases(validator, select, false)));
+  }
+
+  /** Writes out the aliases of a HAVING, where the keys of GROUP BY mean their columns too. */
+  static SqlNode inHaving(Validator validator, SqlSelect select, SqlNode having) {
+    SqlNode spared = Objects.requireNonNull(having.accept(new Aliases(validator, select, true)));
+    return eachName(
+        spared,
+        name -> {
+          List<SqlNode> items =
+              select.getSelectList().stream()
+                  .filter(item -> name.getSimple().equals(SqlValidatorUtil.alias(item)))
+                  .toList();
+          if (items.size() > 1) {
+            throw new Mistake(
+                name, "Several columns are called \"%s\". Rename one.".formatted(name));
+          }
+          return items.isEmpty() ? name : SqlUtil.stripAs(items.getFirst());
+        });
+  }
+
+  @Override
+  public SqlNode visit(SqlIdentifier name) {
+    return isKey(name) ? asColumns(name) : name;
+  }
+
+  @Override
+  public @Nullable SqlNode visit(SqlCall call) {
+    if (call.isA(SqlKind.QUERY)) {
+      return call;
+    }
+    return call.getKind() == SqlKind.OVER || Operators.isAggregate(call) || isKey(call)
+        ? asColumns(call)
+        : super.visit(call);
+  }
+
+  private boolean isKey(SqlNode expression) {
+    if (!keysAreColumns) {
+      return false;
+    }
+    SqlNode columns = asColumns(expression);
+    return Trees.parts(select.getGroup()).stream()
+        .flatMap(Aliases::keys)
+        .anyMatch(key -> Validator.isSame(key, columns));
+  }
+
+  static Stream<SqlNode> keys(SqlNode item) {
+    return item.isA(Set.of(SqlKind.ROLLUP, SqlKind.ROW))
+        ? Trees.parts(item).stream().flatMap(Aliases::keys)
+        : Stream.of(item);
+  }
+
+  private SqlNode asColumns(SqlNode expression) {
+    return eachName(
+        expression,
+        name ->
+            Objects.requireNonNullElse(
+                validator.column(validator.getWhereScope(select), name), name));
+  }
+
+  private static SqlNode eachName(
+      SqlNode expression, java.util.function.Function<SqlIdentifier, SqlNode> replacement) {
+    return Objects.requireNonNull(
+        expression.accept(
+            new SqlShuttle() {
+              @Override
+              public SqlNode visit(SqlIdentifier name) {
+                return name.isSimple() ? replacement.apply(name) : name;
+              }
+
+              @Override
+              public @Nullable SqlNode visit(SqlCall call) {
+                return call.isA(SqlKind.QUERY) ? call : super.visit(call);
+              }
+            }));
+  }
+}

@@ -1,0 +1,107 @@
+package org.seqshard.query.sql.language;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.apache.calcite.linq4j.Ord;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.util.SqlShuttle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds commas in FROM, and {@code ||}, as loosely as SQL and PostgreSQL do. Calcite's parser does
+ * not.
+ */
+final class Precedence extends SqlShuttle {
+  private Precedence() {}
+
+  static SqlNode mended(SqlNode query) {
+    return Objects.requireNonNull(query.accept(new Precedence()));
+  }
+
+  @Override
+  public @Nullable SqlNode visit(SqlCall call) {
+    if (joinsTexts(call)) {
+      Deque<SqlNode> terms = new ArrayDeque<>();
+      Deque<SqlOperator> operators = new ArrayDeque<>();
+      flatten(call, terms, operators);
+      return chain(terms, operators, 0);
+    }
+    SqlNode visited = super.visit(call);
+    return visited instanceof SqlJoin join
+            && (join.isNatural() || join.getJoinType().generatesNullsOnLeft())
+        ? afterLastComma(join)
+        : visited;
+  }
+
+  /** Other joins give the same rows wherever the comma binds. */
+  private static SqlJoin afterLastComma(SqlJoin join) {
+    if (join.getJoinType() == JoinType.COMMA || !(join.getLeft() instanceof SqlJoin left)) {
+      return join;
+    }
+    SqlJoin comma = afterLastComma(left);
+    if (comma.getJoinType() != JoinType.COMMA) {
+      return join;
+    }
+    join.setLeft(comma.getRight());
+    comma.setRight(join);
+    return comma;
+  }
+
+  private static boolean joinsTexts(SqlNode chain) {
+    return strength(chain) == 0
+        || (strength(chain) > 0 && Trees.parts(chain).stream().anyMatch(Precedence::joinsTexts));
+  }
+
+  private static int strength(SqlNode node) {
+    return node instanceof SqlCall call && call.getOperator() instanceof SqlBinaryOperator operator
+        ? strength(operator)
+        : -1;
+  }
+
+  private static int strength(SqlOperator operator) {
+    return switch (operator.getName()) {
+      case "||" -> 0;
+      case "+", "-" -> 1;
+      case "*", "/", "%" -> 2;
+      default -> -1;
+    };
+  }
+
+  /** Lists a chain as it was written, with each part in parentheses as one term. */
+  private void flatten(SqlCall call, Deque<SqlNode> terms, Deque<SqlOperator> operators) {
+    for (Ord<SqlNode> operand : Ord.zip(call.getOperandList())) {
+      if (operand.i == 1) {
+        operators.add(call.getOperator());
+      }
+      if (strength(operand.e) >= 0 && !inParentheses((SqlCall) operand.e)) {
+        flatten((SqlCall) operand.e, terms, operators);
+      } else {
+        terms.add(Objects.requireNonNull(operand.e.accept(this)));
+      }
+    }
+  }
+
+  /** Parentheses leave no node, but the call's position includes them. */
+  private static boolean inParentheses(SqlCall call) {
+    return !call.getParserPosition().startsAt(SqlParserPos.sum(call.getOperandList()));
+  }
+
+  private static SqlNode chain(Deque<SqlNode> terms, Deque<SqlOperator> operators, int weakest) {
+    SqlNode left = terms.remove();
+    while (!operators.isEmpty() && strength(operators.element()) >= weakest) {
+      SqlOperator operator = operators.remove();
+      SqlNode right = chain(terms, operators, strength(operator) + 1);
+      left =
+          operator.createCall(
+              left.getParserPosition().plus(right.getParserPosition()), left, right);
+    }
+    return left;
+  }
+}

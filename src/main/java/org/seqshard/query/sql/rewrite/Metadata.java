@@ -1,0 +1,73 @@
+package org.seqshard.query.sql.rewrite;
+
+import com.google.common.collect.ImmutableList;
+import java.util.List;
+import org.apache.calcite.plan.RelOptPredicateList;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.seqshard.query.sql.scan.OnceRel;
+
+/** What Calcite's rules may learn about an operator. */
+public final class Metadata extends RelMetadataQuery {
+  /**
+   * Calcite would list each way to name a sort order. With repeated columns that fills the heap.
+   */
+  @Override
+  public ImmutableList<RelCollation> collations(RelNode operator) {
+    return ImmutableList.of();
+  }
+
+  /** A join's keys carry a condition to its other side only if it is {@link Harmless} there. */
+  @Override
+  public RelOptPredicateList getPulledUpPredicates(RelNode vertex) {
+    RelNode operator = vertex.stripped();
+    RexBuilder rex = Rels.rex(operator);
+    return switch (operator) {
+      case OnceRel once -> getPulledUpPredicates(once.getInput());
+      // Calcite's own fails on a subquery and on a comparison with NULL.
+      case Filter filter ->
+          getPulledUpPredicates(filter.getInput())
+              .union(
+                  rex,
+                  RelOptPredicateList.of(
+                      rex, plain(RelOptUtil.conjunctions(filter.getCondition()))));
+      case Join join
+          when plain(RelOptUtil.conjunctions(join.getCondition())).size()
+              < RelOptUtil.conjunctions(join.getCondition()).size() ->
+          RelOptPredicateList.EMPTY;
+      case Join join -> {
+        RelOptPredicateList known = super.getPulledUpPredicates(join);
+        yield RelOptPredicateList.of(
+            rex,
+            known.pulledUpPredicates,
+            harmless(join.getLeft(), known.leftInferredPredicates),
+            harmless(join.getRight(), known.rightInferredPredicates));
+      }
+      default -> super.getPulledUpPredicates(operator);
+    };
+  }
+
+  private static List<RexNode> plain(List<RexNode> conditions) {
+    return conditions.stream()
+        .filter(condition -> RexUtil.SubQueryFinder.find(condition) == null)
+        .filter(
+            condition ->
+                !(condition instanceof RexCall call
+                    && call.isA(SqlKind.BINARY_COMPARISON)
+                    && call.getOperands().stream().anyMatch(RexUtil::isNull)))
+        .toList();
+  }
+
+  private static List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
+    return conditions.stream().filter(condition -> Harmless.on(side, condition)).toList();
+  }
+}

@@ -1,0 +1,165 @@
+package org.seqshard.query.sql;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Queries whose meaning in SQL is not the one that Calcite gives them. See {@link KnownAnswersTest}
+ * for the data.
+ */
+class StandardMeaningTest {
+  /** Each would fail, or lose rows, if it were also tried on the other side of its join. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT count(*) FROM matches a JOIN matches b ON a.sequence = b.sequence WHERE a.motif = 'CCC' AND b.motif = 'CCC' AND a.pam = 'A' => 19
+          SELECT count(*) FROM matches WHERE motif = 'CCC' AND sequence IN (SELECT sequence FROM matches WHERE motif = 'CCC' AND pam5 = 'GG') => 19
+          SELECT n.sample FROM (SELECT coalesce(attributes['site'], 'A') AS normal FROM samples) t JOIN samples n ON n.sample = t.normal WHERE tagged(n.sample, 'lung') => A
+          SELECT count(*) FROM (SELECT * FROM regions WHERE chrom_start > 0 AND 20 / chrom_start > 1) a JOIN regions b ON a.chrom_start = b.chrom_start => 1
+          SELECT count(*) FROM regions a JOIN samples s ON a.chrom_end = s.bases AND ((20 / (a.chrom_end - 4) > 0 AND s.bases = 10) OR (a.name = 'g3' AND s.bases = 30)) => 2
+          SELECT count(*) FROM regions WHERE sample <> 'B' AND 1 / (position(sample IN 'BA') - 1) = 1 => 3
+          """)
+  void conditionStaysWithItsOwnRows(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT * FROM (SELECT chrom_end FROM regions ORDER BY chrom_end LIMIT 3) OFFSET 2 => 10
+          WITH t AS (SELECT chrom_end FROM regions ORDER BY chrom_end LIMIT 3) SELECT count(*) FROM (SELECT * FROM t OFFSET 3) => 0
+          (SELECT chrom_end FROM regions ORDER BY chrom_end LIMIT 3) OFFSET 2 => 10
+          WITH t AS (SELECT name FROM regions ORDER BY chrom_end DESC) SELECT * FROM t WHERE name > 'a' LIMIT 2 => g1; g3
+          SELECT string_agg(name, ',') FROM (SELECT name FROM regions ORDER BY chrom_end DESC) => g3,g1,g2
+          SELECT (SELECT string_agg(name, ',') FROM (SELECT name FROM regions r WHERE r.sample = s.sample ORDER BY chrom_end DESC)) FROM samples s => g3,g1,g2; null
+          SELECT name, row_number() OVER () FROM (SELECT name FROM regions ORDER BY chrom_end DESC) => g1 2; g2 3; g3 1; null 4
+          """)
+  void innerOrderAndLimitHold(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT coalesce(sample, 'all') AS sample, count(*) FROM regions GROUP BY ROLLUP(sample) HAVING sample IS NULL => all 4
+          SELECT sample, max(score) AS score FROM regions GROUP BY sample HAVING count(*) FILTER (WHERE score > 1) > 1 AND score = 3 => A 3.0
+          SELECT chrom_end AS score FROM regions GROUP BY chrom_end HAVING count(*) FILTER (WHERE score < 2) > 0 => 10
+          SELECT coalesce(track, 'all') AS track FROM regions GROUP BY ROLLUP(track) HAVING grouping(track) = 1 => all
+          SELECT chrom_start / 10 AS chrom_start FROM regions GROUP BY chrom_start / 10 HAVING chrom_start / 10 > 1 => 2
+          SELECT sum(score) AS score FROM regions GROUP BY sample QUALIFY rank() OVER (ORDER BY sum(score)) = 1 => 6.0
+          SELECT -chrom_end AS chrom_end FROM regions QUALIFY row_number() OVER (ORDER BY chrom_end) = 1 => -4
+          SELECT -chrom_end AS chrom_end FROM regions ORDER BY row_number() OVER (ORDER BY chrom_end) LIMIT 1 => -4
+          WITH g(motif, pam) AS (VALUES ('ACGTA', 'AGG')) SELECT (SELECT count(*) FROM matches m WHERE m.motif = g.motif AND mismatches <= 1 AND pam = 'AGG') FROM g => 1
+          SELECT 'x' AS pam FROM matches m WHERE motif = 'ACGTA' AND mismatches <= 1 AND m.pam = 'AGG' => x
+          """)
+  void aliasHidesNoColumn(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT name, sum(chrom_end) OVER (w ROWS 1 PRECEDING) FROM regions WINDOW w AS (ORDER BY name) => g1 10; g2 19; g3 39; null 34
+          SELECT name, sum(chrom_end) OVER v FROM regions WINDOW w AS (PARTITION BY sample), v AS (w ORDER BY name ROWS 1 PRECEDING) => g1 10; g2 19; g3 39; null 4
+          SELECT name FROM regions WINDOW w AS (ORDER BY name) ORDER BY sum(chrom_end) OVER (w ROWS 1 PRECEDING) DESC LIMIT 1 => g3
+          SELECT count(*) OVER (ORDER BY sample ROWS BETWEEN 2147483647 PRECEDING AND 2147483647 FOLLOWING) FROM samples => 2; 2
+          SELECT name, lead(name, 4294967297) OVER (ORDER BY name), lag(name, chrom_start) OVER (ORDER BY name) FROM regions => g1 null g1; g2 null g1; g3 null null; null null null
+          """)
+  void windowKeepsItsFrame(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT v, sample, x FROM (VALUES 1, 2) v(v), samples FULL JOIN (VALUES 'A', 'Z') h(x) ON x = sample => 1 A A; 1 B null; 1 null Z; 2 A A; 2 B null; 2 null Z
+          SELECT v, x FROM (VALUES 1, 2) v(v), samples a JOIN samples b ON a.sample = b.sample RIGHT JOIN (VALUES 'Z') h(x) ON x = a.sample => 1 Z; 2 Z
+          SELECT count(*) FROM (VALUES 'B') v(sample), samples NATURAL JOIN (VALUES 'A') h(sample) => 1
+          SELECT 'a' || ':' || 1 + 2, 2 * 3 || 'x', 1 + 2 || 'x' || 3 * 4 - 1 => a:3 6x 3x11
+          SELECT 'x' || 10 - (2 - 1) || (1 + 2) * 3 || 2 * ((1) + 1) || 2 * (1::bigint + 1) || 2 * ((SELECT 1) + 1) || 8 / (4 / 2) || -(1 + 2) * 2 => x994444-6
+          """)
+  void operatorsBindAsInPostgres(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** NaN is above Infinity, and equals itself. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT min(score / 0), max(-score / 0), min((score - 1) / 0), max((score - 1) / 0), count(DISTINCT score) FROM regions => Infinity -Infinity Infinity NaN 3
+          SELECT (SELECT score / 0 FROM regions WHERE name = 'g1') => Infinity
+          SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY -1 / (score - 1)) FROM regions => -Infinity
+          SELECT round(x, 2), x::decimal(5, 2), x % 2 FROM (SELECT score / 0 AS x FROM regions WHERE name = 'g1') => Infinity Infinity NaN
+          SELECT x > 5, NOT (x > 5), x = x + 1, x BETWEEN 1.5 AND 9.5, greatest(x, 1), greatest(1, x), least(x, 1) FROM (SELECT (score - 1) / 0 AS x FROM regions WHERE name = 'g1') => true false true false NaN NaN 1.0
+          SELECT name, rank() OVER (ORDER BY (score - 1) / 0) FROM regions => g1 3; g2 1; g3 1; null 4
+          SELECT name FROM regions ORDER BY (score - 1) / 0 OFFSET 2 => g1; null
+          SELECT name FROM regions ORDER BY (score - 1) / 0 DESC NULLS LAST LIMIT 1 => g1
+          SELECT string_agg(name, '' ORDER BY 1 / (2 - score)) FROM regions => g3g1g2
+          """)
+  void doublesHaveOneOrder(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT length('a🧬b'), left('🧬b', 1), right('a🧬', 1), substring('🧬b' FROM 2), position('b' IN '🧬b'), '🧬b'::varchar(1) => 3 🧬 🧬 b 2 🧬
+          SELECT left(sample, bases), substr('abc', 0, 2), split_part('a,b', ',', contigs), trim('ab' FROM 'abcab') FROM samples => A a a c; B a a c
+          SELECT 7.5 % 2, 0.3 % 0.1, mod(-7, 3), NULL % 2, abs(NULL), round(1.5, 100000000), round(25, -1) => 1.5 0.0 -1 null null 1.5 30
+          SELECT (SELECT max(r.score) FROM samples WHERE sample = 'A') FROM regions r => 3.0
+          """)
+  void functionsHoldAtTheEdges(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample FROM regions r GROUP BY sample HAVING count(*) > (SELECT count(*) FROM matches m WHERE m.sample = r.sample AND motif = 'GAATTC') AND count(*) > (SELECT contigs FROM samples s WHERE s.sample = r.sample) => A
+          SELECT nullif((SELECT count(*) FROM regions r WHERE r.sample = s.sample AND EXISTS (SELECT 1 FROM regions q WHERE q.sample = s.sample AND q.name = r.name)), 0) FROM samples s => 3; null
+          SELECT DISTINCT x FROM (SELECT 'A' AS x FROM samples WHERE contigs IN (SELECT 1) INTERSECT SELECT sample FROM samples WHERE EXISTS (SELECT 1 FROM regions)) => A
+          SELECT rank() OVER (ORDER BY 1), count(*) FROM samples => 1 2
+          SELECT row_number() OVER (ORDER BY (SELECT NULL)) FROM samples => 1; 2
+          SELECT max(k) OVER () FROM (SELECT NULL::text AS k FROM samples) => null; null
+          SELECT k, count(*), max(k) FROM (SELECT NULL AS k FROM samples) GROUP BY k ORDER BY k => null 2 null
+          SELECT sample, min(sample) OVER (PARTITION BY sample) FROM samples GROUP BY ROLLUP(sample) => A A; B B; null null
+          SELECT DISTINCT rank() OVER (ORDER BY contigs) FROM samples ORDER BY 1 => 1
+          SELECT DISTINCT max(score) OVER (PARTITION BY sample) AS best FROM regions ORDER BY best LIMIT 1 => 3.0
+          SELECT DISTINCT count(*) FILTER (WHERE strand = '+') AS n FROM regions GROUP BY sample ORDER BY n DESC LIMIT 1 => 2
+          SELECT count(*) FROM (SELECT DISTINCT chrom FROM regions WHERE '+' IS NOT DISTINCT FROM nullif(strand, strand)) => 0
+          SELECT sample FROM regions GROUP BY sample HAVING sample IN (SELECT sample FROM (SELECT sample, rank() OVER (ORDER BY sample) AS r FROM samples) WHERE r < 2) => A
+          SELECT sample FROM regions r GROUP BY sample HAVING EXISTS (SELECT 1 FROM samples s WHERE s.contigs * 2 < count(r.chrom)) => A
+          SELECT sample FROM samples ORDER BY tags, sample LIMIT 1 => B
+          SELECT tags[contigs], round('3.55', 1) FROM samples WHERE sample = 'A' => lung 3.6
+          SELECT sum(NULL), avg(k), stddev(k) FROM (SELECT NULL AS k FROM samples) => null null null
+          SELECT lag(coalesce(sample, 'all'), 1, 'x') OVER (ORDER BY sample DESC), lag(count(sample), 1, 0) OVER (ORDER BY sample DESC) FROM samples GROUP BY ROLLUP(sample) => B 1; all 2; x 0
+          SELECT string_agg(name, '' ORDER BY chrom_end || name), count(DISTINCT sample) FROM regions => g1g3g2 2
+          """)
+  void validQueryIsPlanned(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+}
