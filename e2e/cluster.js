@@ -41,10 +41,10 @@ export const seqshard = (...args) => succeed(launcher, args);
 export const CENSUS = /^sample\thits\n\S+\t\d+$/m;
 
 /** Runs the demo, which leaves its cluster running. */
-export async function demo(program = launcher, name = "demo") {
+export async function demo(program = launcher, name = "demo", env = {}) {
   const dir = join(scratch, name);
   folders.add(dir);
-  const output = await succeed(program, ["demo", "--dir", dir]);
+  const output = await succeed(program, ["demo", "--dir", dir], env);
   const token = (await readFile(join(dir, "token"), "utf8")).trim();
   return { dir, output, token, url: output.match(/http:\/\/[\d.:]+/)[0] };
 }

@@ -10,12 +10,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Chores;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -24,15 +23,15 @@ import org.seqshard.common.SeqshardException;
 public final class HttpService implements AutoCloseable {
   private static final int CONNECTIONS = 4096;
   private static final long AUDIT_FILE_BYTES = 64 << 20;
-  private static final long TICK_MILLIS = 200;
+  private static final Duration TICK = Duration.ofMillis(200);
+  private static final Duration RENEWAL = Duration.ofHours(1);
 
   private final InetSocketAddress address;
   private final AuditLog audit;
   private final Dispatcher dispatcher;
   private final WebServer server;
-  private final ScheduledExecutorService timer =
-      Executors.newScheduledThreadPool(
-          2, Thread.ofPlatform().name("http-timer").daemon().factory());
+  private final Chores chores = new Chores(Chores.STEADY_CLOCK);
+  private boolean closed;
 
   /**
    * Where to listen, what issues certificates if over TLS, and how long a read waits for a client.
@@ -73,13 +72,14 @@ public final class HttpService implements AutoCloseable {
             .routing(routing -> routing.any(dispatcher));
     if (port.tls != null) {
       config.tls(port.tls.get());
-      Supplier<Tls> issuer = port.tls;
-      var _ = timer.scheduleWithFixedDelay(() -> renew(issuer), 1, 1, TimeUnit.HOURS);
     }
     address = port.address;
     server = config.build();
-    everyTick(() -> dispatcher.openExchanges().forEach(Exchange::inspect));
-    everyTick(audit::flush);
+    chores.repeat("watching requests", TICK, this::inspectExchanges);
+    chores.repeat("writing the audit log", TICK, audit::flush);
+    if (port.tls != null) {
+      renewHourly(port.tls);
+    }
   }
 
   /** Helidon shuts its port for good if it cannot accept, as when no file can be opened. */
@@ -91,7 +91,7 @@ public final class HttpService implements AutoCloseable {
 
   /** Starts listening, unless that has been done or the service is closed. */
   public synchronized void open() {
-    if (!timer.isShutdown() && !server.isRunning() && !server.start().isRunning()) {
+    if (!closed && !server.isRunning() && !server.start().isRunning()) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
           "Cannot listen on %s:%d. Is the port in use?"
@@ -104,8 +104,36 @@ public final class HttpService implements AutoCloseable {
     server.reloadTls(issuer.get());
   }
 
-  private void everyTick(Runnable task) {
-    var _ = timer.scheduleWithFixedDelay(task, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  private void renewHourly(Supplier<Tls> issuer) {
+    var isFresh = new AtomicBoolean(true);
+    chores.repeat(
+        "renewing its certificate",
+        RENEWAL,
+        () -> {
+          if (!isFresh.getAndSet(false)) {
+            renew(issuer);
+          }
+        });
+  }
+
+  /** Every timeout depends on this, so trouble with one request must not spare the others. */
+  private void inspectExchanges() {
+    RuntimeException failure = null;
+    for (Exchange exchange : dispatcher.openExchanges()) {
+      try {
+        exchange.inspect();
+      } catch (RuntimeException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** See {@link Chores#problems}. */
+  public List<String> problems() {
+    return chores.problems();
   }
 
   public int port() {
@@ -126,7 +154,8 @@ public final class HttpService implements AutoCloseable {
       exchange.cancellation().cancel(ErrorCode.UNAVAILABLE, "The node is stopping. Ask another.");
     }
     server.stop();
-    timer.shutdown();
+    closed = true;
     audit.flush();
+    chores.close();
   }
 }

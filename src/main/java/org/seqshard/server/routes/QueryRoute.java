@@ -18,6 +18,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.Result;
 import org.seqshard.common.columns.RowSource;
@@ -39,6 +40,9 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private static final long LONGEST_TIMEOUT_SECONDS = 86_400;
   private static final int LIGHT_BODY_BYTES = 64 << 10;
 
+  /** As bytes and as text while it is decoded, and then as text and as the values in it. */
+  private static final int COPIES_OF_A_BODY = 4;
+
   public List<Route> routes() {
     var failures = new LabelledFailures();
     return List.of(
@@ -56,8 +60,9 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
-      Query query = parse(wholeBody(start, exchange, ticket));
+    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation());
+        MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
+      Query query = parse(wholeBody(start, exchange, ticket), memory);
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
       exchange.note("sql", shown);
@@ -110,6 +115,11 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     return Enums.getIfPresent(Search.class, way.toUpperCase(Locale.ROOT))
         .toJavaUtil()
         .orElseThrow(() -> bad("search is auto, seek, local or scan, not \"" + way + "\"."));
+  }
+
+  private static Query parse(byte[] body, MemoryBudget.Lease memory) {
+    memory.take((long) COPIES_OF_A_BODY * body.length);
+    return parse(body);
   }
 
   /** No SQL starts with a brace, so the body tells its own form whatever its Content-Type. */

@@ -8,6 +8,8 @@ import io.grpc.stub.StreamObserver;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +42,8 @@ import org.seqshard.wire.ShardRequest;
 /** Work on a shard is refused, and the node lives, when others hold the heap. */
 class ShardLimitsTest {
   private static final long BUDGET_BYTES = 64 << 20;
+
+  private static final int FLOOD = 200;
 
   @TempDir static Path folder;
   private static LoadCluster cluster;
@@ -104,7 +108,7 @@ class ShardLimitsTest {
     String listing = "SELECT chrom_start FROM regions WHERE track = 'many'";
     ShardRequest request =
         ShardRequests.of(cluster, List.of(listing), folder.resolve("s")).stream()
-            .filter(ShardRequest::hasScan)
+            .filter(asked -> ShardRequests.send(cluster.nodes.getFirst().shard, asked).size() > 5)
             .findAny()
             .orElseThrow();
     var budget = new MemoryBudget(BUDGET_BYTES, Long.MAX_VALUE);
@@ -112,10 +116,15 @@ class ShardLimitsTest {
       var firstAnswers = new LinkedBlockingQueue<ShardAnswer>();
       StreamObserver<ShardAsk> asks = shard.read(ShardRequests.observer(firstAnswers::add));
       var ofAda = ShardAsk.newBuilder().setRequest(request.toBuilder().setUser("ada").setWindow(1));
-      do {
-        asks.onNext(ofAda.setCall(ofAda.getCall() + 1).build());
-      } while (firstAnswers.take().getErrorCode().isEmpty());
+      for (int call = 1; call <= FLOOD; call++) {
+        asks.onNext(ofAda.setCall(call).build());
+      }
+      Set<String> errors = new TreeSet<>();
+      for (int call = 1; call <= FLOOD; call++) {
+        errors.add(firstAnswers.take().getErrorCode());
+      }
 
+      assertEquals(Set.of("", "OVERLOADED"), errors);
       assertEquals(
           "",
           ShardRequests.send(shard, request.toBuilder().setUser("bob").build())

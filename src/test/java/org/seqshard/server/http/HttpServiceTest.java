@@ -18,6 +18,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.TokenHash;
 import org.seqshard.tools.client.Call;
@@ -380,6 +382,37 @@ class HttpServiceTest {
         });
 
     assertTrue(replyOn(post("Connection: close\n", "")).contains("\"code\":\"INTERNAL\""));
+  }
+
+  @Test
+  void periodicWorkGoesOnAfterAFailure() throws IOException {
+    var failed = new CompletableFuture<Boolean>();
+    Object unwritable =
+        new AbstractList<String>() {
+          @Override
+          public String get(int index) {
+            failed.complete(true);
+            throw new IllegalStateException("This cannot be written.");
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    serve(
+        Access.READER,
+        exchange -> {
+          exchange.note("sql", failed.isDone() ? "later" : unwritable);
+          exchange.sendJson(Map.of());
+        });
+    client.send(Call.post("/it")).close();
+    assertTrue(failed.join());
+    client.send(Call.post("/it")).close();
+
+    Path log = folder.resolve("audit.log");
+    assertTrue(
+        Patience.await(Duration.ofMinutes(1), () -> Files.readString(log).contains("later")));
   }
 
   @Test

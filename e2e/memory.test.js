@@ -1,0 +1,154 @@
+// Many callers of every kind of query, on nodes with a small heap.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { request } from "node:http";
+import { join } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { demo, launcher, scratch, succeed } from "./cluster.js";
+
+const NODES = 3;
+const SAMPLES = 2000;
+const USERS = 24;
+const SMALL_HEAP = "-Xms128m -Xmx256m -XX:G1HeapRegionSize=1m -XX:ActiveProcessorCount=2";
+
+let seed = 1;
+function below(limit) {
+  seed = (seed * 48271) % 2147483647;
+  return seed % limit;
+}
+const times = (count, make) => Array.from({ length: count }, (_, index) => make(index));
+const bases = (length) => times(length, () => "ACGT"[below(4)]).join("");
+
+async function load(name, fasta, tracks, split = "") {
+  await writeFile(join(scratch, `${name}.fa`), fasta);
+  for (const [file, text] of Object.entries(tracks)) {
+    await writeFile(join(scratch, file), text);
+  }
+  const files = Object.keys(tracks);
+  const heading = ["sample", "fasta", ...files.map((file) => `track:${file.split(".")[0]}`)];
+  const row = [split ? "*" : name, `${name}.fa${split}`, ...files];
+  await writeFile(join(scratch, `${name}.tsv`), `${heading.join("\t")}\n${row.join("\t")}\n`);
+  await succeed(launcher, ["load", `${name}.tsv`], { SEQSHARD_URL: url, SEQSHARD_TOKEN: token });
+}
+
+const { dir, url, token } = await demo(launcher, "memory", { SEQSHARD_JAVA_OPTIONS: SMALL_HEAP });
+const nodeUrl = (node) => `http://127.0.0.1:${Number(new URL(url).port) + (node % NODES)}`;
+const bearer = (user) => ({ Authorization: `Bearer ${user}` });
+
+const tandem = bases(500) + "CA".repeat(2000) + bases(500);
+const peak = (sample, start) => `S${sample}\t${start}\t${start + 300}\n`;
+await load(
+  "tandem",
+  times(SAMPLES, (sample) => `>S${sample}\n${tandem}\n`).join(""),
+  { "site.bed": times(4 * SAMPLES, (i) => peak(i % SAMPLES, below(4700))).join("") },
+  "?split=contig",
+);
+const gene = (i) => `c\t.\tgene\t${1 + 20 * i}\t${20 * i + 20}\t.\t+\t.\tID=g${i};a=${bases(40)}\n`;
+await load("tracts", `>c\n${times(4000, () => bases(400) + "A".repeat(100)).join("")}\n`, {
+  "note.gff3": `##gff-version 3\n${times(100_000, gene).join("")}`,
+  "long.bed": times(200, (i) => `c\t${i}\t${i + 200_000}\n`).join(""),
+});
+
+const users = await Promise.all(
+  times(USERS, async (user) => {
+    const options = { method: "POST", headers: bearer(token) };
+    return (await (await fetch(`${url}/v1/users?name=u${user}`, options)).json()).token;
+  }),
+);
+const { version } = await ask("SELECT 1", 0);
+
+/** The status, and for a whole answer a digest that the order of its rows does not change. */
+async function ask(sql, caller, parameters = "") {
+  const options = { method: "POST", headers: bearer(users[caller % USERS]), body: sql };
+  const reply = await fetch(`${nodeUrl(caller)}/v1/query?${parameters}`, options);
+  if (reply.status !== 200) {
+    return { outcome: (await reply.text()).match(/"code": ?"(\w+)"/)[1] };
+  }
+  const lines = (await reply.text()).split("\n").sort();
+  const digest = lines.reduce((hash, line) => hash.update(line), createHash("sha1")).digest("hex");
+  return { outcome: digest, version: reply.headers.get("Seqshard-Version") };
+}
+
+async function assertAllLive() {
+  for (let node = 0; node < NODES; node++) {
+    assert.doesNotMatch(await readFile(join(dir, `node-${node}.log`), "utf8"), /OutOfMemory/);
+    assert.ok((await ask("SELECT count(*) FROM samples", node)).version);
+  }
+}
+
+const matches = (motif) => `FROM matches WHERE motif = '${motif}' AND mismatches <= 2`;
+const tract = matches("A".repeat(24));
+const guides = times(500, () => `'${bases(20)}'`).join(", ");
+const KINDS = [
+  ["censuses of a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "seek"],
+  ["scans for a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "scan"],
+  [
+    "censuses of a tandem repeat",
+    200,
+    `SELECT sample, count(*) ${matches("CA".repeat(12))} AND near(locus, 'site', 100) GROUP BY sample`,
+  ],
+  [
+    "batches of motifs",
+    100,
+    `SELECT motif, count(*) FROM matches WHERE motif IN (${guides}) AND mismatches <= 4 GROUP BY motif`,
+  ],
+  ["listings of hits", 40, `SELECT locus, sequence ${tract}`],
+  ["listings of letters", 12, "SELECT sequence_at(locus) FROM regions WHERE track = 'long'"],
+  [
+    "groups",
+    100,
+    "SELECT count(*) FROM (SELECT name, count(*) FROM regions WHERE track = 'note' GROUP BY name)",
+  ],
+  [
+    "sorts",
+    100,
+    "SELECT name FROM regions WHERE track = 'note' ORDER BY chrom_start LIMIT 1 OFFSET 50000",
+  ],
+  [
+    "far joins",
+    100,
+    `SELECT count(*) FROM matches a JOIN matches b ON inside(a.locus, b.locus)
+     WHERE a.motif = '${"A".repeat(24)}' AND b.motif = '${"A".repeat(25)}'`,
+  ],
+];
+
+for (const [kind, callers, sql, search = "auto"] of KINDS) {
+  test(`many ${kind} at once are answered rightly or refused`, async () => {
+    const parameters = `version=${version}&search=${search}`;
+    const alone = await ask(sql, 0, parameters);
+    assert.equal(alone.version, version, alone.outcome);
+    const replies = await Promise.allSettled(
+      times(callers, (caller) => ask(sql, caller, `${parameters}&timeout=8`)),
+    );
+    await assertAllLive();
+    // A listing that times out half way can only break its transfer.
+    const outcomes = new Set(replies.map((reply) => reply.value?.outcome ?? "DEADLINE_EXCEEDED"));
+    const allowed = new Set([alone.outcome, "OVERLOADED", "DEADLINE_EXCEEDED"]);
+    assert.deepEqual(
+      [...outcomes].filter((outcome) => !allowed.has(outcome)),
+      [],
+    );
+  });
+}
+
+test("listings that nobody reads end no node, and leave room for a load and for others", async () => {
+  const unread = [];
+  while (unread.length < 50) {
+    const options = { method: "POST", headers: bearer(users[0]) };
+    const call = request(`${url}/v1/query`, options, (reply) =>
+      reply.pause().on("error", () => {}),
+    );
+    unread.push(call.on("error", () => {}).end("SELECT *, attributes AS again FROM regions"));
+    await sleep(100);
+  }
+  await load("later", `>c\n${bases(100_000)}\n`, {});
+  const ofOther = await ask("SELECT name FROM regions WHERE track = 'note' LIMIT 1", NODES);
+  for (const call of unread) {
+    call.destroy();
+  }
+  assert.ok(ofOther.version, ofOther.outcome);
+  await assertAllLive();
+});
