@@ -232,9 +232,12 @@ paths:
     post:
       summary: Make one new version (admin)
       description: >
-        Safe to repeat on any node, which is the way to settle OUTCOME_UNKNOWN or a lost connection.
+        Repeat it with the same change_id on any node to settle OUTCOME_UNKNOWN or a lost connection.
         After UPLOAD_LOST, upload the files in error.uploads again.
-      parameters: [{ name: since, in: query, schema: { type: integer }, description: "The newest version just before this request. The change is refused with UNAVAILABLE if its samples have changed since, so a request that a paused node reads late undoes nothing. Without it, a change to a sample that exists or has existed is refused with CONFLICT." }]
+      parameters:
+        - { name: since, in: query, schema: { type: integer }, description: "The newest version just before this request. The change is refused with UNAVAILABLE if its samples have changed since. Without it or since_index, a change to a sample that exists or has existed is refused with CONFLICT." }
+        - { $ref: "#/components/parameters/SinceIndex" }
+        - { $ref: "#/components/parameters/ChangeId" }
       requestBody:
         required: true
         content:
@@ -265,7 +268,7 @@ paths:
                 type: object
                 properties:
                   version: { type: integer }
-                  changed: { type: boolean, description: False if an earlier call had made the change }
+                  changed: { type: boolean, description: False if the change found nothing to do }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/build:
@@ -309,18 +312,27 @@ paths:
     post:
       summary: Set which versions are retained (admin)
       parameters:
-        - { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 10000 }, description: The newest this many. Unchanged if only days is given. }
-        - { name: days, in: query, schema: { type: integer, minimum: 0, maximum: 36500, default: 0 }, description: Also each that was the newest within this many days }
+        - { $ref: "#/components/parameters/Count" }
+        - { $ref: "#/components/parameters/Days" }
         - { $ref: "#/components/parameters/SinceIndex" }
+        - { $ref: "#/components/parameters/ChangeId" }
       responses:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/pins:
-    parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/SinceIndex" }]
+    description: With count or days, a call also sets which versions are retained, in the same step
+    parameters:
+      - { $ref: "#/components/parameters/Name" }
+      - { $ref: "#/components/parameters/Count" }
+      - { $ref: "#/components/parameters/Days" }
+      - { $ref: "#/components/parameters/SinceIndex" }
+      - { $ref: "#/components/parameters/ChangeId" }
     post:
       summary: Retain a version under a name (admin)
-      parameters: [{ name: version, in: query, schema: { type: integer }, description: The newest if absent }]
+      parameters:
+        - { name: version, in: query, schema: { type: integer }, description: The newest if absent }
+        - { name: unpin, in: query, schema: { type: string }, description: A pin to remove in the same step }
       responses:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }
@@ -349,17 +361,22 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/Name" }
         - { $ref: "#/components/parameters/SinceIndex" }
+        - { $ref: "#/components/parameters/ChangeId" }
         - { name: role, in: query, schema: { enum: [reader, admin], default: reader } }
         - { name: replace, in: query, schema: { type: boolean, default: false } }
+      requestBody:
+        description: With change_id, and only then
+        content:
+          application/json: { schema: { type: object, properties: { token_sha256: { type: string, description: "Of a token of 256 random bits that you have drawn, in hexadecimal" } } } }
       responses:
         "200":
-          description: The token, which cannot be shown again
+          description: Without change_id, the token, which cannot be shown again
           content:
             application/json: { schema: { type: object, properties: { token: { type: string } } } }
         default: { $ref: "#/components/responses/Failure" }
     delete:
       summary: Revoke a user's token (admin)
-      parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/SinceIndex" }]
+      parameters: [{ $ref: "#/components/parameters/Name" }, { $ref: "#/components/parameters/SinceIndex" }, { $ref: "#/components/parameters/ChangeId" }]
       responses:
         "200": { description: No node that is in touch with the voters takes it any more }
         default: { $ref: "#/components/responses/Failure" }
@@ -384,7 +401,7 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/drain:
-    parameters: [{ name: node, in: query, required: true, schema: { type: string }, description: Its name or URL }, { $ref: "#/components/parameters/SinceIndex" }]
+    parameters: [{ name: node, in: query, required: true, schema: { type: string }, description: Its name or URL }, { $ref: "#/components/parameters/SinceIndex" }, { $ref: "#/components/parameters/ChangeId" }]
     get:
       summary: Tell how far a node's drain has come (admin)
       parameters: [{ name: index, in: query, schema: { type: integer }, description: "The `index` in the reply that started it" }]
@@ -406,7 +423,11 @@ paths:
     parameters: [{ name: wait, in: query, schema: { type: integer, maximum: 3600, default: 120 }, description: Seconds to wait for the files to go }]
     post:
       summary: Take removed and replaced samples off every disk (admin)
-      parameters: [{ name: end_pins, in: query, schema: { type: boolean, default: false } }, { $ref: "#/components/parameters/SinceIndex" }]
+      parameters:
+        - { name: end_pins, in: query, schema: { type: boolean, default: false } }
+        - { name: spare_later, in: query, schema: { type: boolean, default: false }, description: "Go on if samples or tracks are removed meanwhile, and leave those and their versions to the next purge" }
+        - { $ref: "#/components/parameters/SinceIndex" }
+        - { $ref: "#/components/parameters/ChangeId" }
       responses:
         "200": { description: "`version`, `ended_versions`, and `problems`: empty once all is gone", content: { application/json: {} } }
         default: { $ref: "#/components/responses/Failure" }
@@ -442,6 +463,7 @@ paths:
   /v1/restore:
     post:
       summary: Fill a cluster that is at version 0 from a backup (admin)
+      parameters: [{ $ref: "#/components/parameters/SinceIndex" }, { $ref: "#/components/parameters/ChangeId" }]
       requestBody: { required: true, description: "A length-delimited BackupManifest, then the files of each range in turn", content: { application/octet-stream: {} } }
       responses:
         "200": { description: "The restored `version`", content: { application/json: {} } }
@@ -487,7 +509,10 @@ components:
 
   parameters:
     File: { name: file, in: query, schema: { type: string }, description: The file's name for errors and for telling its format }
-    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before this request. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing. Without it, the call is dropped if its client has hung up, and adding a revoked user again is refused with CONFLICT." }
+    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before the first try. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing. Without it, the call is dropped if its client has hung up, and adding a revoked user again is refused with CONFLICT." }
+    ChangeId: { name: change_id, in: query, schema: { type: string }, description: "A random text, new for each change, which needs since_index. However often the same request is sent, the change is made once and each try gets its outcome." }
+    Count: { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 10000 }, description: The newest this many. Unchanged if only days is given. }
+    Days: { name: days, in: query, schema: { type: integer, minimum: 0, maximum: 36500, default: 0 }, description: Also each that was the newest within this many days }
     Name: { name: name, in: query, required: true, schema: { type: string } }
 
   requestBodies:
@@ -534,6 +559,7 @@ components:
                   message: { type: string }
                   line: { type: integer, description: Of a mistake in the SQL }
                   column: { type: integer }
+                  void: { type: boolean, description: "No try with this change_id has made the change, and none will" }
                   missing_ranges: { type: array, description: With RANGES_UNAVAILABLE }
                   uploads: { $ref: "#/components/schemas/Texts" }
 

@@ -326,22 +326,30 @@ public final class LoadCluster implements AutoCloseable {
 
   /** By export, by their regions, and by hits all along them, within each track and anywhere. */
   public void assertHoldsExactly(List<SampleInput> samples) {
+    for (SampleInput sample : samples) {
+      var exported = new ByteArrayOutputStream();
+      live().getLast().loads.exportGenome(sample.name(), null, () -> exported);
+      assertEquals(
+          unwrapped(read(sample.fasta(), LoadCluster::text)), unwrapped(exported.toString(UTF_8)));
+    }
+    assertVersionHolds(catalog.state().version(), samples);
+  }
+
+  /** The same without the export, which reads only the newest version. */
+  public void assertVersionHolds(long version, List<SampleInput> samples) {
     Node node = live().getLast();
     var reference = new Reference(samples);
     CatalogState state = catalog.state();
     Gateway gateway = node.gateway;
     Engine seeking =
-        gateway.engine(state, state.dataset(), Search.SEEK, new Cancellation(), _ -> {});
+        gateway.engine(state, state.dataset(version), Search.SEEK, new Cancellation(), _ -> {});
     Engine scanning =
-        gateway.engine(state, state.dataset(), Search.SCAN, new Cancellation(), _ -> {});
-    assertEquals(samples.size(), state.dataset().samples().size());
+        gateway.engine(state, state.dataset(version), Search.SCAN, new Cancellation(), _ -> {});
+    assertEquals(samples.size(), state.dataset(version).samples().size());
     var motifs = Source.newBuilder();
     for (SampleInput sample : samples) {
       String fasta = unwrapped(read(sample.fasta(), LoadCluster::text));
-      var exported = new ByteArrayOutputStream();
-      node.loads.exportGenome(sample.name(), null, () -> exported);
-      assertEquals(fasta, unwrapped(exported.toString(UTF_8)));
-      assertEquals(sample.tags(), state.dataset().sample(sample.name()).getTagsList());
+      assertEquals(sample.tags(), state.dataset(version).sample(sample.name()).getTagsList());
       for (int at = 0; at + 24 < fasta.length(); at += 211) {
         String motif = fasta.substring(at, at + 24);
         if (motif.matches("[ACGT]*") && !motifs.getMatches().getMotifsList().contains(motif)) {
@@ -362,7 +370,7 @@ public final class LoadCluster implements AutoCloseable {
           rows(scanning, motifs),
           track);
     }
-    assertEquals(reference.dataset().trackNames(), state.dataset().trackNames());
+    assertEquals(reference.dataset().trackNames(), state.dataset(version).trackNames());
   }
 
   private static Multiset<Locus> rows(Engine engine, Source.Builder source) {

@@ -203,6 +203,9 @@ final class Builds {
     boolean mayHoldLosses = draft.follows(Rules.FORMAT_2) && !restore.getPurged();
     draft.head.setUnpurgedSamples(
         Math.max(mayHoldLosses ? 1 : 0, restore.getNextSampleId() - shown.size()));
+    if (draft.follows(Rules.FORMAT_3)) {
+      SampleMarks.markAll(draft);
+    }
     publish(draft, version, shown, millis);
   }
 

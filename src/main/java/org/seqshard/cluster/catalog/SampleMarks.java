@@ -90,6 +90,11 @@ public final class SampleMarks {
     }
   }
 
+  /** For a restore, which brings any names. */
+  static void markAll(Draft draft) {
+    draft.head.setNameMarks(NameMarks.newBuilder().setForgottenIndex(draft.head.getIndex()));
+  }
+
   /** A hash would confirm a guess at a purged name. */
   static void forgetPurged(Draft draft) {
     NameMarks marks = draft.head.getNameMarks();

@@ -1,5 +1,6 @@
 package org.seqshard.server.http;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.buffers.DataReader;
 import io.helidon.common.buffers.DataWriter;
 import io.helidon.common.socket.HelidonSocket;
@@ -15,6 +16,7 @@ import java.security.Principal;
 import java.security.cert.Certificate;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ final class ClientConnection implements ConnectionContext {
   private final PeerInfo remote;
   private final DataReader reader = DataReader.create(this::read);
   private @Nullable CompletableFuture<byte @Nullable []> readAhead;
+  private volatile CountDownLatch readAheadBegun = new CountDownLatch(0);
   private boolean fresh = true;
   private boolean http10;
   private boolean ended;
@@ -74,7 +77,10 @@ final class ClientConnection implements ConnectionContext {
   /** Runs the action if the client hangs up. Only for a request whose body has been read. */
   synchronized void onHangUp(Runnable action) {
     if (readAhead == null) {
-      readAhead = CompletableFuture.supplyAsync(this::awaitBytes, Thread::startVirtualThread);
+      var begun = new CountDownLatch(1);
+      readAheadBegun = begun;
+      readAhead =
+          CompletableFuture.supplyAsync(() -> awaitBytes(begun), Thread::startVirtualThread);
     }
     var _ =
         readAhead.thenAccept(
@@ -83,6 +89,11 @@ final class ClientConnection implements ConnectionContext {
                 action.run();
               }
             });
+  }
+
+  /** A node that has just woken is so busy that the reading thread may wait long for its turn. */
+  void awaitReadAhead() {
+    Uninterruptibles.awaitUninterruptibly(readAheadBegun);
   }
 
   /**
@@ -95,7 +106,8 @@ final class ClientConnection implements ConnectionContext {
     }
   }
 
-  private byte @Nullable [] awaitBytes() {
+  private byte @Nullable [] awaitBytes(CountDownLatch begun) {
+    begun.countDown();
     while (true) {
       try {
         return serverSocket().get();

@@ -229,6 +229,7 @@ public final class Exchange {
   public void requireClientWaits() {
     checkState(bodyRead, "a hang-up shows only behind the body");
     watchForHangUp();
+    connection.awaitReadAhead();
     Uninterruptibles.sleepUninterruptibly(HANG_UP_NOTICED);
     cancellation.check();
   }

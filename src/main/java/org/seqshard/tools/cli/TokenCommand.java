@@ -27,15 +27,24 @@ final class TokenCommand {
       @Mixin Connection connection)
       throws IOException {
     String token = Tokens.generate();
+    // It may already be the only admin's token by the time that the command is stopped.
+    var onStop = new Thread(() -> printInDoubt(token));
     try (Client client = connection.open()) {
+      Runtime.getRuntime().addShutdownHook(onStop);
       client.grant(user, admin, replace, token);
+      System.out.println(token);
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.OUTCOME_UNKNOWN) {
-        System.err.println("Keep this token. If the change was made, it is the one that works.");
-        System.out.println(token);
+        printInDoubt(token);
       }
       throw e;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(onStop);
     }
+  }
+
+  private static void printInDoubt(String token) {
+    System.err.println("Keep this token. If the change was made, it is the one that works.");
     System.out.println(token);
   }
 

@@ -43,6 +43,10 @@ final class Retries {
 
   /** Pauses before the next try, or throws the failure if another try is of no use. */
   void pauseOrThrow(SeqshardException failure) {
+    Uninterruptibles.sleepUninterruptibly(pauseAfter(failure));
+  }
+
+  Duration pauseAfter(SeqshardException failure) {
     long now = clock.read();
     long took = now - lastFailureNanos;
     lastFailureNanos = now;
@@ -60,7 +64,6 @@ final class Retries {
         || Thread.currentThread().isInterrupted()) {
       throw failure;
     }
-    Uninterruptibles.sleepUninterruptibly(
-        Duration.ofMillis(Math.min(LONGEST_PAUSE_MILLIS, 50L * failures * failures)));
+    return Duration.ofMillis(Math.min(LONGEST_PAUSE_MILLIS, 50L * failures * failures));
   }
 }

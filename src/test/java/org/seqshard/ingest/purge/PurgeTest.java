@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -274,6 +275,28 @@ class PurgeTest {
     }
     cluster.assertTwoLiveCopies();
     cluster.assertHoldsExactly(COHORT.samples(0, 1));
+  }
+
+  @Test
+  void purgeThatSparesALaterRemovalErasesTheEarlierOneAndEveryHashOfItsName() {
+    var removed = new AtomicBoolean();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("BuildBins") && !removed.getAndSet(true)) {
+            remove(1);
+          }
+        };
+    var open =
+        OpenChange.unnamed(cluster.catalog.at(cluster.nodes.getFirst().name), Optional.empty());
+
+    assertEquals(List.of(0L, 1L), loads.purge(open, false, true, 0).endedVersions());
+
+    assertEquals(1, cluster.catalog.state().unpurgedSamples());
+    assertEquals(2, cluster.catalog.state().head().getNameMarks().getNamesCount());
+    cleanUp();
+    cluster.assertVersionHolds(2, COHORT.samples(0, 2));
+    assertEquals(List.of(2L, 3L, 4L), purge(false).endedVersions());
+    assertEquals(1, cluster.catalog.state().head().getNameMarks().getNamesCount());
   }
 
   private PurgeReport purge(boolean endPins) {

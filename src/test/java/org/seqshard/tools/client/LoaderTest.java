@@ -56,6 +56,7 @@ class LoaderTest {
   private final Queue<Fault> templateFaults = new ConcurrentLinkedQueue<>();
   private final List<String> templates = new CopyOnWriteArrayList<>();
   private final AtomicLong sentBytes = new AtomicLong();
+  private final AtomicLong emptyUploads = new AtomicLong();
   private final List<String> discarded = new CopyOnWriteArrayList<>();
 
   private final AtomicBoolean pieceFails = new AtomicBoolean();
@@ -94,6 +95,7 @@ class LoaderTest {
     switch (exchange.getRequestURI().getPath()) {
       case "/v1/uploads/packed-genome" -> {
         sentBytes.addAndGet(body.length);
+        emptyUploads.addAndGet(body.length == 0 ? 1 : 0);
         String name =
             PackedPiece.parseDelimitedFrom(new ByteArrayInputStream(body))
                 .getContigs(0)
@@ -206,6 +208,19 @@ class LoaderTest {
 
     assertEquals(7, load("a").version());
     assertEquals(2, nodesUsed());
+  }
+
+  @Test
+  void fileIsReadAgainForANodeThatHasRestartedSinceItsGreeting() {
+    uploadFaults.add(refusal(ErrorCode.UNAUTHENTICATED));
+    try (var client = new Client(urls(), "token")) {
+      urls().forEach(node -> client.send(node, Call.get("/v1/nodes")).close());
+
+      Loader.load(client, List.of(sample(InputFile.ofText("a", ">a\nACGT"))));
+    }
+
+    assertEquals(List.of("a", "a"), uploads.stream().map(Upload::text).toList());
+    assertEquals(0, emptyUploads.get());
   }
 
   @Test

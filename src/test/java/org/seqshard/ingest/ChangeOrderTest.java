@@ -1,0 +1,220 @@
+package org.seqshard.ingest;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
+import org.seqshard.common.api.Outcome;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.PinVersion;
+
+/** Changes that meet others on their way to the catalog, or lose the node that builds them. */
+class ChangeOrderTest {
+  private static final Cohort COHORT = new Cohort(CohortSpec.related(1, 20_000));
+
+  private LoadCluster cluster;
+  private LoadCluster.Node builder;
+  private LoadCluster.Node taker;
+
+  @BeforeEach
+  void loadTwo(@TempDir Path folder) {
+    cluster = new LoadCluster(folder, 3);
+    builder = cluster.nodes.getFirst();
+    taker = cluster.nodes.getLast();
+    cluster.load(COHORT.samples(0, 2));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void loadThatIsStillBuildingYieldsToALaterRemovalThatFoundNothingToDo() {
+    remove(1);
+    Change load = cluster.upload(COHORT.samples(1, 2));
+    onceDuringBuild(() -> assertEquals(new Outcome(2, false), remove(1)));
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(load, 2));
+
+    assertFalse(isStored(1));
+  }
+
+  @Test
+  void lateLoadIsRefusedThoughAPinShowsAnOlderSampleOfItsName() {
+    keep(1);
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    cluster.catalog.submit(Command.newBuilder().setPinVersion(pin)).orThrow();
+    remove(1);
+    Change late = cluster.upload(COHORT.samples(1, 2));
+    cluster.load(COHORT.samples(1, 2));
+    remove(1);
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(late, 2));
+
+    assertFalse(isStored(1));
+  }
+
+  @Test
+  void loadCommitsThoughAnotherSampleIsRemovedAndForgottenMeanwhile() {
+    keep(1);
+    Change load = cluster.upload(COHORT.samples(2, 3));
+    onceDuringBuild(() -> remove(1));
+
+    assertEquals(new Outcome(3, true), builder.loads.commit(load, Optional.empty()));
+  }
+
+  @Test
+  void changeCommitsThoughAnotherSampleIsRetaggedBeforeEachOfItsCommands() {
+    var _ = retagBefore(command -> command.getCommitVersion().getEndedCount() > 0);
+
+    assertEquals(new Outcome(3, true), remove(1));
+  }
+
+  @Test
+  void purgeCommitsItsFirstBuildThoughASampleIsRetaggedMeanwhile() {
+    remove(1);
+    var seen = Optional.of(cluster.catalog.state().index());
+    AtomicInteger tries = retagBefore(command -> command.getCommitVersion().getPurge());
+
+    assertEquals(List.of(0L, 1L, 2L, 3L), builder.loads.purge(false, 0, seen).endedVersions());
+
+    assertEquals(1, tries.get());
+    assertEquals(0, cluster.catalog.state().unpurgedSamples());
+  }
+
+  @Test
+  void changeThatASilentBuilderMadeIsToldAsMade() {
+    Change load = new Change(List.of(taker.upload(COHORT.sample(2))), false, null);
+    CompletableFuture<Outcome> outcome;
+    try (var _ = builder.loads.turns().take()) {
+      outcome = handOver(load);
+      var lost = new CompletableFuture<Void>();
+      cluster.beforeCall =
+          call -> {
+            if (call.caller().equals(taker) && call.method().equals("HoldUploads")) {
+              lost.complete(null);
+              await(() -> isStored(2));
+            }
+          };
+      cluster.catalog.setDownFor(builder.name, Duration.ofMinutes(1));
+      await(lost::isDone);
+      cluster.catalog.setDownFor(builder.name, Duration.ZERO);
+    }
+
+    assertEquals(new Outcome(2, true), outcome.join());
+  }
+
+  @Test
+  void changeThatIsRefusedWhileASilentBuilderHasItIsNeverMade() {
+    LoadCluster.Node second = cluster.nodes.get(1);
+    cluster.catalog.setDownFor(second.name, Duration.ofMinutes(1));
+    cluster.catalog.setDownFor(taker.name, Duration.ofMinutes(1));
+    Change load = new Change(List.of(builder.upload(COHORT.sample(2))), false, null);
+    cluster.catalog.setDownFor(second.name, Duration.ZERO);
+    cluster.catalog.setDownFor(taker.name, Duration.ZERO);
+    try (var _ = builder.loads.turns().take()) {
+      CompletableFuture<Outcome> outcome = handOver(load);
+      cluster.catalog.setDownFor(builder.name, Duration.ofMinutes(1));
+      Throwable refusal = assertThrows(CompletionException.class, outcome::join).getCause();
+      assertTrue(refusal instanceof SeqshardException e && e.code() == ErrorCode.UPLOAD_LOST);
+      cluster.catalog.setDownFor(builder.name, Duration.ZERO);
+    }
+
+    // It queues behind the refused one.
+    cluster.load(COHORT.samples(3, 4));
+
+    assertFalse(isStored(2));
+  }
+
+  @Test
+  void editsCannotAddUpToMoreThanOneMayHold() {
+    note("one", 16_000);
+
+    assertRefused(ErrorCode.TOO_LARGE, () -> note("two", 16_000));
+
+    assertTrue(note("one", 15_000).changed());
+  }
+
+  private CompletableFuture<Outcome> handOver(Change load) {
+    var outcome =
+        CompletableFuture.supplyAsync(
+            () -> taker.loads.commit(load, Optional.of(1L)), Thread::startVirtualThread);
+    await(() -> builder.loads.tasks().contains("changes that wait for a build: 1"));
+    return outcome;
+  }
+
+  /** Returns the number of retags. */
+  private AtomicInteger retagBefore(Predicate<Command.Builder> chosen) {
+    var retags = new AtomicInteger();
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (chosen.test(command)) {
+            var tags = List.of("t" + retags.incrementAndGet());
+            edit(new Change.Sample(Cohort.name(0), null, tags, null, null));
+          }
+        };
+    return retags;
+  }
+
+  private void onceDuringBuild(Runnable action) {
+    var done = new AtomicBoolean();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("BuildBins") && !done.getAndSet(true)) {
+            action.run();
+          }
+        };
+  }
+
+  private Outcome note(String name, int length) {
+    var attributes = Map.of(name, "x".repeat(length));
+    return edit(new Change.Sample(Cohort.name(0), null, null, attributes, null));
+  }
+
+  private Outcome edit(Change.Sample sample) {
+    return cluster.commit(new Change(List.of(sample), false, null));
+  }
+
+  private Outcome remove(int sample) {
+    return cluster.commit(new Change(null, false, List.of(Cohort.name(sample))));
+  }
+
+  private void keep(int versions) {
+    cluster.catalog.submit(Command.newBuilder().setKeepVersions(versions)).orThrow();
+  }
+
+  private boolean isStored(int sample) {
+    return cluster.catalog.state().dataset().find(Cohort.name(sample)).isPresent();
+  }
+
+  private static void await(BooleanSupplier condition) {
+    assertTrue(Patience.await(Duration.ofMinutes(1), condition::getAsBoolean));
+  }
+
+  private static void assertRefused(ErrorCode code, Runnable change) {
+    assertEquals(code, assertThrows(SeqshardException.class, change::run).code());
+  }
+}
