@@ -37,6 +37,11 @@ public final class BuildTurns {
   /** To cut and copy what the last build added to a range, were that all of its bytes. */
   private static final long SPLIT_NANOS_A_BYTE = 100;
 
+  private static final int FAILURES_TO_GIVE_WAY = 2;
+
+  /** A turn that has lasted longer has made too much to give up. */
+  private static final Duration GIVES_WAY_WITHIN = Duration.ofMinutes(1);
+
   private final Catalog catalog;
   private final NodeCalls calls;
   private final Semaphore own = new Semaphore(1, true);
@@ -45,6 +50,8 @@ public final class BuildTurns {
   public final class Turn implements AutoCloseable {
     private BuildRecord build;
     private boolean resumed;
+    private final Stopwatch age = Stopwatch.createStarted();
+    private int tries;
 
     private Turn(BuildRecord build) {
       this.build = build;
@@ -72,16 +79,29 @@ public final class BuildTurns {
     public <T> T keepTrying(Supplier<T> attempt) {
       return Tries.run(
           () -> {
+            giveWayIfFailing();
             if (!isHeld()) {
               build = register(() -> true).orElseThrow();
               resumed = true;
+              age.reset().start();
+              tries = 0;
             }
+            tries++;
             try {
               return attempt.get();
             } finally {
               resumed = true;
             }
           });
+    }
+
+    /** The fault may be this node's own, as when it can call others but they cannot call it. */
+    private void giveWayIfFailing() {
+      if (tries >= FAILURES_TO_GIVE_WAY
+          && age.elapsed().compareTo(GIVES_WAY_WITHIN) < 0
+          && catalog.current().head().getBuildQueueList().stream().anyMatch(n -> !calls.isGone(n))) {
+        var _ = submit(Command.newBuilder().setEndBuild(EndBuild.newBuilder().setBuild(id())));
+      }
     }
 
     @Override
