@@ -12,7 +12,7 @@ Found by an independent model-run tester of the index. 1,024 genomes of 27 kb, e
 
 **Tries.** The first test gave all samples one track, and found no block to look at: samples that are all alike have only the usual marks.
 
-**Script.** Exit 1 before, 0 after.
+**Script.** Exit 1 before, 0 after. Another model-run tester met the same in the migration of such a cluster from 0.1.0; that script exits with 0 after the fix too.
 
 **Cost.** One more pass over each family's list headers, not measured.
 

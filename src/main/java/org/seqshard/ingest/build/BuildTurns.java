@@ -99,7 +99,8 @@ public final class BuildTurns {
     private void giveWayIfFailing() {
       if (tries >= FAILURES_TO_GIVE_WAY
           && age.elapsed().compareTo(GIVES_WAY_WITHIN) < 0
-          && catalog.current().head().getBuildQueueList().stream().anyMatch(n -> !calls.isGone(n))) {
+          && catalog.current().head().getBuildQueueList().stream()
+              .anyMatch(n -> !calls.isGone(n))) {
         var _ = submit(Command.newBuilder().setEndBuild(EndBuild.newBuilder().setBuild(id())));
       }
     }

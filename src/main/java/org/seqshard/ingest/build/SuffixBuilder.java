@@ -50,7 +50,8 @@ public record SuffixBuilder(String self, FileStore store, Parts parts, Workers w
                 wants.add(new Parts.Want(nodes, request.build()));
               }
             });
-    if (store.folder().toFile().getUsableSpace() < 2 * inputs.stream().mapToLong(StoredFile::size).sum()) {
+    if (store.folder().toFile().getUsableSpace()
+        < 2 * inputs.stream().mapToLong(StoredFile::size).sum()) {
       // The pieces that those were sorted from are as large, and keep their space while mapped.
       store.unmapDeleted();
     }
