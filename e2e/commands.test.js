@@ -2,9 +2,10 @@
 
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { cp, readFile, rm, stat, writeFile } from "node:fs/promises";
+import { cp, mkdir, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { demo, launcher, run, scratch, seqshard, succeed } from "./cluster.js";
 
 const { dir, url, token } = await demo();
@@ -130,6 +131,47 @@ test("queries succeed throughout a rolling restart", async () => {
   }
   await restart;
   assert.notEqual(await pid(2), before);
+});
+
+test("up leaves a node's own folder alone", async () => {
+  const folder = join(scratch, "of-a-node");
+  await mkdir(join(folder, "catalog"), { recursive: true });
+  await writeFile(join(folder, "secret"), "mine");
+
+  const { code, stderr } = await run(launcher, ["up", "--dir", folder, "--port", "1"]);
+
+  assert.match(stderr, /seqshard node --dir/);
+  assert.equal(code, 2);
+  assert.equal(await readFile(join(folder, "secret"), "utf8"), "mine");
+});
+
+test("status waits for a cluster that is not listening yet", async () => {
+  await seqshard("down");
+  const status = run(launcher, ["status", "--wait", "300"]);
+  await Promise.race([status, setTimeout(5000)]);
+  await seqshard("up");
+
+  assert.equal((await status).code, 0);
+});
+
+test("up keeps the secret and the token if only its list of ports is lost", async () => {
+  const keys = () => Promise.all(["secret", "token"].map((name) => readFile(join(dir, name))));
+  const before = await keys();
+  await seqshard("down");
+  await rm(join(dir, "cluster.json"));
+
+  await seqshard("up", "--dir", dir, "--port", new URL(url).port);
+
+  assert.deepEqual(await keys(), before);
+  assert.match(await seqshard("status"), /^version [1-9]/);
+});
+
+test("restart takes another admin's token once the first is revoked", async () => {
+  const env = { SEQSHARD_TOKEN: (await seqshard("token", "add", "ops", "--admin")).trim() };
+  await succeed(launcher, ["token", "revoke", "admin"], env);
+
+  assert.match(await succeed(launcher, ["restart"], env), /Restarted node 2/);
+  await writeFile(join(dir, "token"), env.SEQSHARD_TOKEN);
 });
 
 test("a cluster grows, and a drained node can go", async () => {

@@ -47,6 +47,13 @@ final class Membership {
       }
       if (before != null) {
         byFolder.remove(before.getFolder());
+        // Only release 0.1.0 names no threads. With no files, no migration will bring the days.
+        if (draft.follows(Rules.FORMAT_3)
+            && before.getBulkThreads() == 0
+            && node.getBulkThreads() > 0
+            && draft.layout.all().isEmpty()) {
+          Retention.adoptDefaultDays(draft);
+        }
       }
       String movedFrom = byFolder.put(node.getFolder(), node.getName());
       if (movedFrom != null) {

@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog;
 
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -95,10 +96,17 @@ final class Retention {
     long firstRecent =
         Math.min(firstOfNewest(draft, draft.head.getKeepVersions()), firstByAge(draft, records));
     var pinned = new TreeSet<>(draft.head.getPinsMap().values());
-    List<VersionRecord> kept =
-        draft.head.getVersionsList().stream()
-            .filter(v -> v.getVersion() >= firstRecent || pinned.contains(v.getVersion()))
-            .toList();
+    List<VersionRecord> kept = new ArrayList<>();
+    boolean keptLast = false;
+    for (VersionRecord version : draft.head.getVersionsList()) {
+      boolean keep = version.getVersion() >= firstRecent || pinned.contains(version.getVersion());
+      if (keep) {
+        kept.add(version);
+      } else if (keptLast && draft.follows(Rules.FORMAT_3)) {
+        kept.add(replacedBy(kept.removeLast(), version));
+      }
+      keptLast = keep;
+    }
     draft.head.clearVersions().addAllVersions(kept);
     var numbers = new TreeSet<>(kept.stream().map(VersionRecord::getVersion).toList());
     List<SampleRecord> shown = records.stream().filter(r -> isShown(r, numbers)).toList();
@@ -114,6 +122,12 @@ final class Retention {
     draft.startEpoch();
   }
 
+  private static VersionRecord replacedBy(VersionRecord version, VersionRecord later) {
+    return later.getVersion() - later.getSkipped() == version.getVersion() + 1
+        ? version.toBuilder().setReplacedMillis(later.getCommittedMillis()).build()
+        : version;
+  }
+
   /** The oldest version that was the newest within the days, as far as the catalog has room. */
   private static long firstByAge(Draft draft, List<SampleRecord> records) {
     long since = draft.earliestMillis - Duration.ofDays(draft.head.getKeepDays()).toMillis();
@@ -125,6 +139,14 @@ final class Retention {
         break;
       }
       first -= 1 + version.getSkipped();
+    }
+    if (draft.follows(Rules.FORMAT_3) && draft.head.getKeepDays() > 0) {
+      // Beyond a gap, which an earlier, stricter rule has left.
+      first =
+          draft.head.getVersionsList().stream()
+              .filter(v -> Math.max(v.getCommittedMillis(), v.getReplacedMillis()) > since)
+              .mapToLong(VersionRecord::getVersion)
+              .reduce(first, Math::min);
     }
     long[] ends = records.stream().mapToLong(SampleRecord::getUntilVersion).sorted().toArray();
     long firstWithRoom =

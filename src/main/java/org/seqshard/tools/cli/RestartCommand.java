@@ -15,7 +15,8 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (var cluster = new LocalCluster(dir.existing())) {
-      cluster.restart(node -> System.out.println("Restarted node " + node));
+      cluster.restart(
+          System.getenv("SEQSHARD_TOKEN"), node -> System.out.println("Restarted node " + node));
     }
     return ExitCode.OK;
   }

@@ -5,7 +5,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -36,9 +38,7 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
       boolean whole =
-          waitSeconds < 0
-              || Patience.await(
-                  Duration.ofSeconds(waitSeconds), () -> fetch(client).problems().isEmpty());
+          waitSeconds < 0 || Patience.await(Duration.ofSeconds(waitSeconds), () -> isWhole(client));
       if (json) {
         client.send(STATUS).copyTo(Terminal.results());
         System.out.println();
@@ -46,6 +46,18 @@ final class StatusCommand implements Callable<Integer> {
         print(client.send(STATUS).json(ClusterStatus.class));
       }
       return whole ? ExitCode.OK : ExitCode.UNAVAILABLE;
+    }
+  }
+
+  /** A node that is starting keeps its port shut. */
+  private static boolean isWhole(Client client) {
+    try {
+      return client.send(STATUS).json(ClusterStatus.class).problems().isEmpty();
+    } catch (SeqshardException e) {
+      if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -231,6 +231,32 @@ class CatalogStateTest {
         1, state.apply(Command.newBuilder().setKeepVersions(1).build()).head().getVersionsCount());
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, true", "80, false"})
+  void unpinnedVersionBeyondAGapLastsItsDays(int today, boolean retained) {
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    CatalogState state = state().apply(Command.newBuilder().setPinVersion(pin).build());
+    state = state.apply(Command.newBuilder().setKeepVersions(1).build());
+    state = committed(state, Duration.ofDays(40), List.of());
+    state = committed(state, Duration.ofDays(41), List.of());
+    state = state.apply(Command.newBuilder().setKeepVersions(1).setKeepDays(30).build());
+    state = state.apply(Command.newBuilder().setUnpinVersion("paper").build());
+
+    assertEquals(
+        retained, retained(committed(state, Duration.ofDays(today), List.of())).contains(1L));
+  }
+
+  @Test
+  void emptyClusterOfTheFirstReleaseGetsTheDefaultDays() {
+    var image = new MemoryCatalog(TWO_COPIES, List.of("a")).state().toImage().toBuilder();
+    image.setFormat(1).getHeadBuilder().clearKeepDays();
+    var upgraded = image.getNodesBuilder(0).clearBulkThreads().clone().setBulkThreads(1);
+    var join = Command.newBuilder();
+    join.getJoinNodesBuilder().addJoinsBuilder().setNode(upgraded);
+
+    assertEquals(30, CatalogState.of(image.build()).apply(join.build()).head().getKeepDays());
+  }
+
   @Test
   void retaggingACohortAgainAndAgainEndsVersionsEarly() {
     var cohort = IntStream.range(1, 9001).mapToObj(id -> sample(id, "S" + id).build()).toList();

@@ -3,6 +3,7 @@ package org.seqshard.tools.cli.local;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,12 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private LocalLayout prepare(int count, @Nullable Integer port) throws IOException {
+    if (!folder.exists() && Files.exists(folder.path().resolve("catalog"))) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT,
+          "%s is one node's folder. Start it with \"seqshard node --dir\", or give up another folder."
+              .formatted(folder.path()));
+    }
     LocalLayout layout = LocalLayout.empty(port == null ? USUAL_PORT : port);
     if (folder.exists() && (folder.layout().founded() || anyNodeHasRun(folder.layout()))) {
       layout = folder.layout();
@@ -102,9 +109,10 @@ public final class LocalCluster implements AutoCloseable {
         Ports.requireFree(layout.addresses(node.index()).peerPort());
       }
     }
-    if (!folder.exists()) {
-      OwnerOnly.write(folder.secretFile(), Tokens.generate() + "\n");
-      OwnerOnly.write(folder.tokenFile(), Tokens.generate() + "\n");
+    for (Path key : List.of(folder.secretFile(), folder.tokenFile())) {
+      if (!folder.exists() && !Files.exists(key)) {
+        OwnerOnly.write(key, Tokens.generate() + "\n");
+      }
     }
     folder.save(layout);
     return layout;
@@ -182,10 +190,16 @@ public final class LocalCluster implements AutoCloseable {
     return running.size();
   }
 
-  /** Restarts the running nodes one by one, each only while the cluster is whole. */
-  public void restart(Consumer<Integer> afterEach) throws IOException {
+  /**
+   * Restarts the running nodes one by one, each only while the cluster is whole.
+   *
+   * @param spareToken for when the folder's has been revoked. It may be another cluster's.
+   */
+  public void restart(@Nullable String spareToken, Consumer<Integer> afterEach) throws IOException {
     LocalLayout layout = folder.layout();
-    try (var client = new Client(layout.urls(), folder.token())) {
+    String token =
+        spareToken != null && isRevoked(folder.token()) ? spareToken.strip() : folder.token();
+    try (var client = new Client(layout.urls(), token)) {
       for (NodeProcess node : nodes(layout.nodes())) {
         if (node.running().isPresent()) {
           awaitWhole(client);
@@ -197,6 +211,15 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
       awaitWhole(client);
+    }
+  }
+
+  private boolean isRevoked(String token) throws IOException {
+    try (var client = new Client(folder.urls(), token)) {
+      var _ = client.versions();
+      return false;
+    } catch (SeqshardException e) {
+      return e.code() == ErrorCode.UNAUTHENTICATED;
     }
   }
 
