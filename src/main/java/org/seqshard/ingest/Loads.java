@@ -232,15 +232,18 @@ public final class Loads implements AutoCloseable {
   }
 
   /** See {@link Purge#run}. Waits this long for the old files to be deleted. */
-  public PurgeReport purge(OpenChange open, boolean endPins, boolean spareLater, int waitSeconds) {
-    return purge.run(open, endPins, spareLater, waitSeconds);
+  public PurgeReport purge(
+      Purge.Tickets tickets, boolean endPins, boolean spareLater, int waitSeconds) {
+    return purge.run(tickets, endPins, spareLater, waitSeconds);
   }
 
   public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
-    Function<OpenChange, PurgeReport> strict = open -> purge(open, endPins, false, waitSeconds);
-    return sinceIndex.isPresent()
-        ? strict.apply(OpenChange.unnamed(catalog, sinceIndex))
-        : OpenChange.untilInTime(catalog, strict);
+    Purge.Tickets tickets =
+        attempt ->
+            sinceIndex.isPresent()
+                ? attempt.apply(OpenChange.unnamed(catalog, sinceIndex))
+                : OpenChange.untilInTime(catalog, attempt);
+    return purge(tickets, endPins, false, waitSeconds);
   }
 
   /** Waits until any files of an earlier release have been rewritten. */

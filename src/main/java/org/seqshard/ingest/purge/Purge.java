@@ -3,6 +3,8 @@ package org.seqshard.ingest.purge;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.LateChanges;
@@ -27,18 +29,33 @@ import org.seqshard.wire.SweepTask;
  * dictionaries, so every range is built anew from the samples that remain.
  */
 public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildTurns turns) {
+  /** Runs the attempt with a ticket, and perhaps again with another if that one is late. */
+  public interface Tickets {
+    ChangeOutcome spend(Function<OpenChange, ChangeOutcome> attempt);
+  }
+
   /**
    * Erases what was removed or replaced before this call, and does only the sweep if nothing was.
    *
    * @param spareLater whether to go on if samples or tracks are removed meanwhile, and to leave
    *     those and their versions for the next purge
    */
-  public PurgeReport run(OpenChange open, boolean endPins, boolean spareLater, int waitSeconds) {
-    ChangeOutcome outcome =
-        open.make(() -> new Erasure(open, endPins, spareLater).run(), made -> made);
-    CatalogState state = catalog.current();
-    return new PurgeReport(
-        outcome.getVersion(), outcome.getEndedVersionsList(), sweep(state, waitSeconds, true));
+  public PurgeReport run(Tickets tickets, boolean endPins, boolean spareLater, int waitSeconds) {
+    ChangeOutcome outcome;
+    try (var turn = new KeptTurn()) {
+      outcome =
+          tickets.spend(
+              open ->
+                  open.make(() -> new Erasure(open, endPins, spareLater).run(turn), made -> made));
+    }
+    List<String> problems;
+    try {
+      problems = sweep(catalog.current(), waitSeconds, true);
+    } catch (SeqshardException e) {
+      // A failure would say that nothing was changed.
+      problems = List.of("The nodes could not be checked. " + e.getMessage());
+    }
+    return new PurgeReport(outcome.getVersion(), outcome.getEndedVersionsList(), problems);
   }
 
   public PurgeReport verify(int waitSeconds) {
@@ -59,6 +76,25 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
     return new PurgeReport(state.version(), List.of(), problems);
   }
 
+  /** Taken when it is first needed, and kept so that no load gets between two attempts. */
+  private final class KeptTurn implements AutoCloseable {
+    private BuildTurns.@Nullable Turn turn;
+
+    BuildTurns.Turn get() {
+      if (turn == null) {
+        turn = turns.take();
+      }
+      return turn;
+    }
+
+    @Override
+    public void close() {
+      if (turn != null) {
+        turn.close();
+      }
+    }
+  }
+
   /** The part that changes the catalog. */
   private final class Erasure {
     private final OpenChange open;
@@ -67,6 +103,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
     private final long sinceIndex;
     private final PurgeBasis basis;
     private final boolean needed;
+    private final boolean cameLate;
 
     Erasure(OpenChange open, boolean endPins, boolean spareLater) {
       this.open = open;
@@ -76,9 +113,7 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
       catalog.hold().close();
       CatalogState state = catalog.current();
       state.requireMigrated();
-      if (state.head().getLossIndex() > sinceIndex) {
-        throw new OpenChange.Late(LateChanges.REFUSAL);
-      }
+      this.cameLate = state.head().getLossIndex() > sinceIndex;
       requireInTime(state);
       this.basis =
           PurgeBasis.newBuilder()
@@ -88,10 +123,16 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
       this.needed = state.unpurgedSamples() > 0;
     }
 
-    ChangeOutcome run() {
-      try (BuildTurns.Turn turn = turns.take()) {
-        return turn.keepTrying(() -> rebuild(turn));
+    ChangeOutcome run(KeptTurn kept) {
+      if (cameLate) {
+        if (spareLater) {
+          // An earlier try may have come in time, and be building. A refusal would void it.
+          var _ = kept.get();
+        }
+        throw new OpenChange.Late(LateChanges.REFUSAL);
       }
+      BuildTurns.Turn turn = kept.get();
+      return turn.keepTrying(() -> rebuild(turn));
     }
 
     private void requireInTime(CatalogState state) {

@@ -23,9 +23,9 @@ public record PurgeRoutes(Loads loads, ChangeCalls changes) {
     boolean endPins = exchange.flag("end_pins");
     boolean spareLater = exchange.flag("spare_later");
     int wait = waitSeconds(exchange);
+    byte[] body = exchange.body();
     PurgeReport report =
-        changes.make(
-            exchange, exchange.body(), open -> loads.purge(open, endPins, spareLater, wait));
+        loads.purge(attempt -> changes.make(exchange, body, attempt), endPins, spareLater, wait);
     exchange.note("version", report.version());
     exchange.sendJson(report);
   }

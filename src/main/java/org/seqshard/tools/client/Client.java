@@ -72,7 +72,7 @@ public final class Client implements AutoCloseable {
     return tls ? Trust.in(authority) : Trust.nobody();
   }
 
-  private Client(List<URI> nodes, Credentials credentials, Duration patience) {
+  Client(List<URI> nodes, Credentials credentials, Duration patience) {
     this.patience = patience;
     this.preference = Hashing.murmur3_32_fixed(ThreadLocalRandom.current().nextInt());
     this.nodes = List.copyOf(nodes);

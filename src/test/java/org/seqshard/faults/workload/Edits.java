@@ -17,7 +17,7 @@ import org.seqshard.faults.history.Edit.Kind;
 import org.seqshard.faults.history.Sample;
 import org.seqshard.tools.synth.Cohort;
 
-/** Draws the edits of one writer, whose samples no other touches. */
+/** Draws the edits of one writer, whose samples no other touches, but for a contested one. */
 final class Edits {
   private static final int FEWEST_SAMPLES = 4;
   private static final int MOST_SAMPLES = 12;
@@ -34,6 +34,11 @@ final class Edits {
               new Sample(
                       "first", 0, Cohort.TAGS.stream().map(Cohort.Tag::name).toList(), USUAL_TRACKS)
                   .withTrack(EXTRA, GENE)));
+
+  private static final Sample CONTESTED = new Sample("contested", 1, List.of("new"), USUAL_TRACKS);
+
+  /** Brings the one sample that several writers change. */
+  static final Edit CONTEST = new Edit("contest", Kind.LOAD, List.of(CONTESTED));
 
   private final String writer;
   private final SplittableRandom random;
@@ -58,6 +63,11 @@ final class Edits {
       edit.samples().forEach(sample -> removedNames.add(sample.name()));
     }
     return edit;
+  }
+
+  /** Differs from whatever is stored, so a try that is made twice shows as a version too many. */
+  Edit retagContested() {
+    return new Edit(nextName(), Kind.RETAG, List.of(CONTESTED.withTags(List.of(nextName()))));
   }
 
   private Edit draw() {

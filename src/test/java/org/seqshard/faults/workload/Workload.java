@@ -27,6 +27,7 @@ import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.server.routes.UserRoutes;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.PatientClient;
 import org.seqshard.tools.client.Progress;
 import org.seqshard.tools.client.SentSamples;
 
@@ -43,6 +44,10 @@ public final class Workload implements AutoCloseable {
   private final SplittableRandom random;
   private final Questions questions;
   private final Writer writer;
+
+  /** Never runs a command again, which after a rival's change would rightly make a new version. */
+  private final Writer rival;
+
   private final RevokedUser revoked;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
@@ -66,6 +71,7 @@ public final class Workload implements AutoCloseable {
     var copies =
         new CopyCounter(session, status.nodes().stream().map(ClusterStatus.Node::name).toList());
     writer = new Writer(session, SentSamples.in(notes, Progress.SILENT), copies);
+    rival = new Writer(session.through(PatientClient.like(client)), SentSamples.UNNOTED, copies);
     if (status.version() != 0) {
       throw new IllegalStateException("The harness purges, so it needs a new, empty cluster.");
     }
@@ -79,6 +85,7 @@ public final class Workload implements AutoCloseable {
    */
   public void start(boolean lulls) {
     writer.settle(Edits.FOUNDING);
+    writer.settle(Edits.CONTEST);
     if (lulls) {
       loop(this::lull);
     }
@@ -100,6 +107,10 @@ public final class Workload implements AutoCloseable {
     SplittableRandom dice = random.split();
     loop(() -> purgeAtTimes(dice));
     loop(this::exportFoundingSample);
+    for (String name : List.of("c", "d")) {
+      var edits = new Edits(name, new SplittableRandom(0));
+      loopWhile(() -> contest(edits));
+    }
   }
 
   private void lull() {
@@ -148,6 +159,11 @@ public final class Workload implements AutoCloseable {
     return edit.kind() == Edit.Kind.REMOVE
         ? holding(purging.readLock(), () -> writer.settle(edit))
         : writer.settle(edit);
+  }
+
+  private boolean contest(Edits edits) {
+    sleepUninterruptibly(DAWDLE);
+    return resting || rival.settle(edits.retagContested());
   }
 
   private void purgeAtTimes(SplittableRandom dice) {
@@ -247,5 +263,6 @@ public final class Workload implements AutoCloseable {
   public void close() {
     stopped = true;
     threads.shutdownNow();
+    rival.session().client().close();
   }
 }

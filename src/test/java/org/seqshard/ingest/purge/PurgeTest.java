@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Futures;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,7 +19,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.common.ErrorCode;
@@ -289,7 +293,9 @@ class PurgeTest {
     var open =
         OpenChange.unnamed(cluster.catalog.at(cluster.nodes.getFirst().name), Optional.empty());
 
-    assertEquals(List.of(0L, 1L), loads.purge(open, false, true, 0).endedVersions());
+    assertEquals(
+        List.of(0L, 1L),
+        loads.purge(attempt -> attempt.apply(open), false, true, 0).endedVersions());
 
     assertEquals(1, cluster.catalog.state().unpurgedSamples());
     assertEquals(2, cluster.catalog.state().head().getNameMarks().getNamesCount());
@@ -297,6 +303,32 @@ class PurgeTest {
     cluster.assertVersionHolds(2, COHORT.samples(0, 2));
     assertEquals(List.of(2L, 3L, 4L), purge(false).endedVersions());
     assertEquals(1, cluster.catalog.state().head().getNameMarks().getNamesCount());
+  }
+
+  @Test
+  void tryThatComesAfterARemovalDoesNotVoidTheOneThatIsBuilding() {
+    Catalog catalog = cluster.catalog.at(cluster.nodes.getFirst().name);
+    long seen = catalog.current().index();
+    Supplier<PurgeReport> sameId =
+        () -> loads.purge(go -> go.apply(OpenChange.named(catalog, 7, seen)), false, true, 0);
+    var second = new FutureTask<>(sameId::get);
+    Thread repeater = Thread.ofPlatform().daemon().unstarted(second);
+    var removed = new AtomicBoolean();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("BuildBins") && !removed.getAndSet(true)) {
+            remove(1);
+            repeater.start();
+            var _ =
+                Patience.await(
+                    Duration.ofMinutes(1),
+                    () -> second.isDone() || repeater.getState() == Thread.State.WAITING);
+          }
+        };
+
+    assertEquals(List.of(0L, 1L), sameId.get().endedVersions());
+
+    assertEquals(List.of(0L, 1L), Futures.getUnchecked(second).endedVersions());
   }
 
   private PurgeReport purge(boolean endPins) {
