@@ -201,8 +201,9 @@ final class Builds {
             .map(r -> r.toBuilder().clearUntilVersion().build())
             .toList();
     boolean mayHoldLosses = draft.follows(Rules.FORMAT_2) && !restore.getPurged();
+    boolean purged = draft.follows(Rules.FORMAT_3) && restore.getPurged();
     draft.head.setUnpurgedSamples(
-        Math.max(mayHoldLosses ? 1 : 0, restore.getNextSampleId() - shown.size()));
+        purged ? 0 : Math.max(mayHoldLosses ? 1 : 0, restore.getNextSampleId() - shown.size()));
     if (draft.follows(Rules.FORMAT_3)) {
       SampleMarks.markAll(draft);
     }

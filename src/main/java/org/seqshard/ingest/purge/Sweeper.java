@@ -42,13 +42,19 @@ public final class Sweeper {
     if (task.getPurge()) {
       Uncheck.run(() -> Disk.delete(store.setAsideFolder()));
     }
-    // Listed once, so that the files of later loads and merges cannot keep the count above zero.
-    Set<String> old = new HashSet<>(store.names());
+    Set<String> old = new HashSet<>();
+    // Work that began earlier may still write old data. Later loads and merges are not listed, or
+    // their files could keep the count above zero.
+    boolean earlierWork = true;
     for (int waited = 0; ; waited++) {
+      old.removeIf(name -> !store.has(name));
+      if (earlierWork) {
+        earlierWork = catalog.oldestIndexInUse() < task.getIndex();
+        old.addAll(store.names());
+      }
       catalog.current().ranges().stream()
           .flatMap(range -> range.getFilesList().stream())
           .forEach(file -> old.remove(file.getName()));
-      old.removeIf(name -> !store.has(name));
       boolean records = catalog.holdsPurgedRecords();
       if ((old.isEmpty() && !records) || waited >= task.getWaitSeconds()) {
         store.unmapDeleted();

@@ -1,0 +1,80 @@
+package org.seqshard.ingest.purge;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import com.google.common.reflect.Reflection;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.MemoryCatalog;
+import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.api.Change;
+import org.seqshard.index.store.FileStore;
+import org.seqshard.ingest.LoadCluster;
+import org.seqshard.tools.synth.Cohort;
+import org.seqshard.tools.synth.CohortSpec;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.SweepTask;
+
+class SweeperTest {
+  @TempDir Path folder;
+
+  @Test
+  void fileOfAMergeThatSpansThePurgeIsWaitedFor() {
+    var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
+    var store = FileStore.scratch(folder.resolve("files"));
+    String input = write(store, 1);
+    Catalog real = catalog.at("a");
+    StateHold merge = real.hold();
+    long purge = catalog.submit(Command.newBuilder().setRaiseFence(1)).orThrow().index();
+    var merging = new AtomicBoolean(true);
+    // The merge ends, and clean-up takes its input, just after the sweep's first look.
+    Catalog view =
+        Reflection.newProxy(
+            Catalog.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("holdsPurgedRecords") && merging.getAndSet(false)) {
+                write(store, 2);
+                merge.close();
+                store.delete(input);
+              }
+              return method.invoke(real, arguments);
+            });
+
+    var task = SweepTask.newBuilder().setIndex(purge).setWaitSeconds(1).build();
+
+    assertEquals(1, new Sweeper(view, store, () -> {}).run(task).getOldFiles());
+  }
+
+  private static String write(FileStore store, int content) {
+    try (var out = store.create(FileKind.TEXT)) {
+      out.writeLong(content);
+      return out.finish().getName();
+    }
+  }
+
+  @Test
+  void restoredBackupOfAPurgedClusterHasNothingToPurge() throws IOException {
+    try (var old = new LoadCluster(folder.resolve("old"), 2);
+        var fresh = new LoadCluster(folder.resolve("fresh"), 2)) {
+      old.load(new Cohort(CohortSpec.related(2, 10_000)).samples(0, 2));
+      old.commit(new Change(null, false, List.of(Cohort.name(1))));
+      var _ = old.nodes.getFirst().loads.purge(false, 0, Optional.empty());
+      var backup = new ByteArrayOutputStream();
+      old.backups().write(Optional.empty(), Set.of(), backup);
+
+      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+
+      assertEquals(List.of(), fresh.nodes.getFirst().loads.verifyPurge(0).problems());
+    }
+  }
+}
