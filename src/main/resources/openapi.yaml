@@ -321,7 +321,6 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/pins:
-    description: With count or days, a call also sets which versions are retained, in the same step
     parameters:
       - { $ref: "#/components/parameters/Name" }
       - { $ref: "#/components/parameters/Count" }
@@ -330,6 +329,7 @@ paths:
       - { $ref: "#/components/parameters/ChangeId" }
     post:
       summary: Retain a version under a name (admin)
+      description: With count or days, it also sets which versions are retained, in the same step
       parameters:
         - { name: version, in: query, schema: { type: integer }, description: The newest if absent }
         - { name: unpin, in: query, schema: { type: string }, description: A pin to remove in the same step }
@@ -338,6 +338,7 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
     delete:
       summary: Remove a pin (admin)
+      description: With count or days, it also sets which versions are retained, in the same step
       responses:
         "200": { $ref: "#/components/responses/Versions" }
         default: { $ref: "#/components/responses/Failure" }

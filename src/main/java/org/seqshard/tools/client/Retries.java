@@ -51,10 +51,11 @@ final class Retries {
     long took = now - lastFailureNanos;
     lastFailureNanos = now;
     // A busy node is working through its queue, which takes as long as it takes. A try that
-    // outlasted the patience was at work, so its failure is a new fault.
+    // outlasted the patience was at work, so losing it is a new fault. A refusal would come again.
+    boolean newFault = took > patienceNanos && !(failure instanceof Transport.Refusal);
     if (failures++ == 0
         || failure.code() == ErrorCode.OVERLOADED
-        || (took > patienceNanos && ++freshStarts <= MOST_FRESH_STARTS)) {
+        || (newFault && ++freshStarts <= MOST_FRESH_STARTS)) {
       waitedNanos = 0;
     } else {
       waitedNanos += Math.min(took, patienceNanos / FEWEST_TRIES);

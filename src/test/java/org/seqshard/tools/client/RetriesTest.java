@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.common.ErrorCode;
@@ -13,8 +14,9 @@ class RetriesTest {
   private long nanos;
 
   @ParameterizedTest
-  @CsvSource({"10, 6", "40, 4", "65, 14"})
-  void timeThatATrySpentAtWorkDoesNotUseUpThePatience(int secondsATry, int furtherTries) {
+  @CsvSource({"10, false, 6", "40, false, 4", "65, false, 14", "65, true, 4"})
+  void timeThatATrySpentAtWorkDoesNotUseUpThePatience(
+      int secondsATry, boolean refused, int furtherTries) {
     var clock =
         new Ticker() {
           @Override
@@ -24,11 +26,16 @@ class RetriesTest {
         };
     var retries = new Retries(Duration.ofMinutes(1), clock);
 
+    SeqshardException failure =
+        refused
+            ? new Transport.Refusal(ErrorCode.UNAVAILABLE, "No room.", Map.of())
+            : new SeqshardException(ErrorCode.UNAVAILABLE, "Lost.");
+
     int granted = 0;
     try {
       for (; ; granted++) {
         nanos += Duration.ofSeconds(secondsATry).toNanos();
-        var _ = retries.pauseAfter(new SeqshardException(ErrorCode.UNAVAILABLE, "Lost."));
+        var _ = retries.pauseAfter(failure);
       }
     } catch (SeqshardException _) {
       assertEquals(furtherTries, granted);
