@@ -127,7 +127,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
         List<Range> ranges =
             manifest.getRangesList().stream().filter(r -> r.getKind() == kind).toList();
         for (Range range : assigner.place(ranges)) {
-          restore.addRanges(receive(in, range, state, turn.id()));
+          restore.addRanges(receive(in, range, turn.id()));
         }
       }
       sendSamples(manifest.getSamplesList(), turn.id());
@@ -166,8 +166,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     }
   }
 
-  private NewRange receive(InputStream in, Range range, CatalogState state, long build)
-      throws IOException {
+  private NewRange receive(InputStream in, Range range, long build) throws IOException {
     List<FileRef> files = range.getFilesList();
     for (FileRef file : files) {
       BackupStream.readFile(in, file, store);
@@ -175,7 +174,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       var _ = store.open(file);
     }
     var request = FetchRequest.newBuilder().addAllFiles(files).setClaim(build);
-    List<Holder> holders = new Holders(catalog, copy).ofNew(state, range, List.of(request));
+    List<Holder> holders = new Holders(catalog, copy).ofRestored(range, request);
     // This node's disk need not have room for the whole backup.
     files.forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), build));
     return NewRange.newBuilder()

@@ -1,5 +1,6 @@
 package org.seqshard.upkeep;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
+import org.seqshard.cluster.replica.Placement;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CheckReply;
 import org.seqshard.wire.CheckRequest;
@@ -22,6 +26,8 @@ import org.seqshard.wire.SampleRecord;
 
 /** Has every node read all its files again, and says what is wrong. */
 public record ClusterCheck(Catalog catalog, Peers peers) {
+  private static final Duration LOOK_EVERY = Duration.ofMillis(200);
+
   /**
    * What a check found.
    *
@@ -49,7 +55,7 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
       for (var asked : ask(state).entrySet()) {
         String node = asked.getKey();
         try {
-          CheckReply reply = Calls.await(asked.getValue());
+          CheckReply reply = awaitUnlessLost(node, asked.getValue());
           reply.getProblemsList().forEach(problem -> problems.add(node + ": " + problem));
           flaws.addAll(reply.getFlawsList());
           leftovers += reply.getLeftoverFiles();
@@ -71,6 +77,16 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
           silent,
           problems);
     }
+  }
+
+  /** Reading may rightly take hours, but the held state keeps every node from cleaning up. */
+  private CheckReply awaitUnlessLost(String node, CompletableFuture<CheckReply> reply) {
+    while (!Patience.await(LOOK_EVERY, reply::isDone)) {
+      if (catalog.downFor(node).compareTo(Placement.LOST_AFTER) >= 0) {
+        throw new SeqshardException(ErrorCode.UNAVAILABLE, "It is down.");
+      }
+    }
+    return Calls.await(reply);
   }
 
   private static List<String> lackingCopies(CatalogState state) {

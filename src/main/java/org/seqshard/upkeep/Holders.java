@@ -1,5 +1,6 @@
 package org.seqshard.upkeep;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.seqshard.cluster.catalog.Catalog;
@@ -55,7 +56,7 @@ record Holders(Catalog catalog, FileCopy copy) {
   }
 
   /** Enough of the range's replicas, for files of this node, by the first way that reaches them. */
-  List<Holder> ofNew(CatalogState state, Range range, List<FetchRequest.Builder> ways) {
+  private List<Holder> ofNew(CatalogState state, Range range, List<FetchRequest.Builder> ways) {
     var placement = Placement.of(state, catalog::downFor);
     var request =
         SpreadRequest.newBuilder()
@@ -69,7 +70,39 @@ record Holders(Catalog catalog, FileCopy copy) {
       }
       trouble = reply.getFailuresCount() == 0 ? trouble : reply.getFailures(0).getMessage();
     }
-    throw new SeqshardException(
+    throw tooFew(trouble);
+  }
+
+  /**
+   * For a range that is still to be, and files of this node: its chosen replicas that take them,
+   * and stand-ins if those are too few.
+   */
+  List<Holder> ofRestored(Range range, FetchRequest.Builder files) {
+    CatalogState state = catalog.current();
+    var placement = Placement.of(state, catalog::downFor);
+    List<String> tried = new ArrayList<>(range.getReplicasList());
+    List<String> next =
+        tried.stream().filter(node -> placement.isUp(node) && placement.mayHold(node)).toList();
+    List<Holder> holders = new ArrayList<>();
+    String trouble = "Too many are down.";
+    while (true) {
+      var request = SpreadRequest.newBuilder().setFetch(files).addAllNodes(next);
+      SpreadReply reply = copy.spread(request.setEnough(placement.enoughOf(next.size())).build());
+      reply.getHoldersList().forEach(node -> holders.add(state.holder(node)));
+      if (holders.size() >= state.settings().getMinCopies()) {
+        return holders;
+      }
+      trouble = reply.getFailuresCount() == 0 ? trouble : reply.getFailures(0).getMessage();
+      next = placement.spare(range, tried).stream().toList();
+      if (next.isEmpty()) {
+        throw tooFew(trouble);
+      }
+      tried.addAll(next);
+    }
+  }
+
+  private static SeqshardException tooFew(String trouble) {
+    return new SeqshardException(
         ErrorCode.UNAVAILABLE, "Too few replicas took the new files. " + trouble);
   }
 

@@ -8,19 +8,23 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.raft.Seat;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
@@ -207,6 +211,42 @@ class CopiesTest {
       cluster.catalog.replace(CatalogState.of(image.build()));
 
       assertEquals(COHORT.sample(0).tracks().size(), check.run().problems().size());
+    }
+  }
+
+  @Test
+  void restoreGoesRoundANodeThatCannotWrite() throws IOException {
+    try (var old = new LoadCluster(folder.resolve("old"), 2);
+        var fresh = new LoadCluster(folder.resolve("fresh"), 3)) {
+      old.load(COHORT.samples(0, 1));
+      var backup = new ByteArrayOutputStream();
+      old.backups().write(Optional.empty(), Set.of(), backup);
+      Node broken = fresh.nodes.get(1);
+      Files.delete(broken.store.folder());
+
+      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+
+      broken.kill();
+      fresh.assertTwoLiveCopies();
+      fresh.assertHoldsExactly(COHORT.samples(0, 1));
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void checkDoesNotWaitForANodeThatIsLost() {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      cluster.load(COHORT.samples(0, 1));
+      Node asker = cluster.nodes.getFirst();
+      String paused = cluster.nodes.getLast().name;
+      var wakeUp = new CompletableFuture<Void>();
+      cluster.catalog.pause(paused, wakeUp);
+      cluster.catalog.setDownFor(paused, Placement.LOST_AFTER);
+
+      var report = new ClusterCheck(cluster.catalog.at(asker.name), asker.peers).run();
+
+      wakeUp.complete(null);
+      assertEquals(List.of(paused), report.silentNodes());
     }
   }
 }
