@@ -37,8 +37,16 @@ final class Copying {
 
   private static final Duration SLACK = Duration.ofSeconds(5);
 
+  private static final Duration LAG = Duration.ofSeconds(1);
+
   /** An eighth of the rate that a node allows beside queries. */
   private static final long SLOWEST_NANOS_A_BYTE = 1_000;
+
+  /** Half that rate. An order whose files were there already shows no rate at all. */
+  private static final long LEAST_NANOS_A_BYTE = 250;
+
+  /** Congested links slow every node's copies, and a stalled disk only its own. */
+  private static final int TIMES_THE_SLOWEST = 4;
 
   private final World world;
   private final long work;
@@ -113,11 +121,12 @@ final class Copying {
       return row.hasEnoughCopies(crew) ? State.DONE : fill(row, crew);
     }
     List<Holder> idle = lacking.stream().filter(node -> !output.copying.contains(node)).toList();
-    if (idle.size() > MOST_DIRECT && !output.spread) {
-      spread(row, idle, crew);
+    List<Holder> prompt = idle.stream().filter(node -> !lags(node)).toList();
+    if (prompt.size() > MOST_DIRECT && !output.spread) {
+      spread(row, prompt, crew);
     } else if (output.spreader == null
         || !crew.isLive(output.spreader)
-        || isStuck(spreads, output.spreader)) {
+        || isSilent(spreads, output.spreader, LAG)) {
       for (Holder node : idle) {
         if (copies.open(node) < ORDERS_A_NODE) {
           var order = Order.newBuilder().setInputs(fetch(output.files, crew.live(output.holders)));
@@ -260,8 +269,20 @@ final class Copying {
     return isStuck(keeps, node) || isStuck(copies, node);
   }
 
-  private static boolean isStuck(OpenOrders orders, Holder node) {
-    return orders.isStuck(node, SLACK, SLOWEST_NANOS_A_BYTE);
+  /** Not yet given up on, but no longer one that other work should wait for. */
+  boolean lags(Holder node) {
+    return isSilent(keeps, node, LAG) || isSilent(copies, node, LAG);
+  }
+
+  private boolean isStuck(OpenOrders orders, Holder node) {
+    return isSilent(orders, node, SLACK);
+  }
+
+  private boolean isSilent(OpenOrders orders, Holder node, Duration slack) {
+    double seen = Math.max(keeps.slowestNanosAByte(), copies.slowestNanosAByte());
+    long allowed = seen == 0 ? SLOWEST_NANOS_A_BYTE : (long) (TIMES_THE_SLOWEST * seen);
+    return orders.isStuck(
+        node, slack, Math.clamp(allowed, LEAST_NANOS_A_BYTE, SLOWEST_NANOS_A_BYTE));
   }
 
   private static long bytes(List<FileRef> files) {

@@ -201,7 +201,7 @@ final class Making {
         builders(task, crew).stream()
             .filter(node -> hasRoom(node, crew, extraOrders))
             .min(
-                Comparator.<Holder, Boolean>comparing(copying::isStuck)
+                Comparator.<Holder, Boolean>comparing(copying::lags)
                     .thenComparingDouble(
                         node -> (double) orders.open(node) / crew.threads(node.getNode()))
                     .thenComparing(node -> !task.before.keepers.contains(node))

@@ -15,6 +15,8 @@ final class OpenOrders {
   private final long work;
   private final Map<Holder, Backlog> backlogs = new HashMap<>();
 
+  private double slowestNanosAByte;
+
   private static final class Backlog {
     int open;
     long openBytes;
@@ -37,6 +39,7 @@ final class OpenOrders {
       backlog.movedNanos = world.nanos();
     }
     backlog.openBytes += bytes;
+    long sentNanos = world.nanos();
     Runnable close =
         () -> {
           backlog.open--;
@@ -48,6 +51,10 @@ final class OpenOrders {
         order.setWork(work).build(),
         result -> {
           close.run();
+          if (bytes > 0) {
+            slowestNanosAByte =
+                Math.max(slowestNanosAByte, (world.nanos() - sentNanos + 1.0) / bytes);
+          }
           done.accept(result);
         },
         failure -> {
@@ -59,6 +66,11 @@ final class OpenOrders {
   int open(Holder node) {
     Backlog backlog = backlogs.get(node);
     return backlog == null ? 0 : backlog.open;
+  }
+
+  /** Of the orders that any node has carried out; 0 if there is none yet. */
+  double slowestNanosAByte() {
+    return slowestNanosAByte;
   }
 
   /** Whether the node has answered none for the slack and the time that their bytes may take. */

@@ -19,7 +19,7 @@ import org.seqshard.faults.history.History;
 record FailureRules(
     History history, List<Event.Fault> faults, Timeline timeline, Sightings sightings) {
   /** After these the node that was struck must answer like any other. */
-  private static final Set<String> BORNE = Set.of("DAMAGE_FILES", "FLIP_BITS");
+  private static final Set<String> BORNE = Set.of("DAMAGE_FILES", "FLIP_BITS", "FLOOD");
 
   List<Finding> findings() {
     List<Finding> findings = new ArrayList<>();

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.simulation.Simulation;
@@ -37,7 +38,7 @@ class BuildTest {
   /** A silent node is found in seconds. One that answers pings is given time for its copies. */
   private static final long MOST_NANOS = 8 * SECOND;
 
-  private static final long MOST_NANOS_IF_STALLED = 20 * SECOND;
+  private static final long MOST_NANOS_IF_STALLED = 12 * SECOND;
 
   enum Fault {
     KILL,
@@ -70,7 +71,7 @@ class BuildTest {
 
   static Stream<Arguments> faultsAndSizes() {
     return Stream.of(Fault.values())
-        .flatMap(fault -> Stream.of(3, 5).map(nodes -> Arguments.of(fault, nodes)));
+        .flatMap(fault -> Stream.of(3, 5, 7).map(nodes -> Arguments.of(fault, nodes)));
   }
 
   /** At every order of a first build and of a second. */
@@ -122,8 +123,24 @@ class BuildTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9})
   void longBuildTakesAtMostHalfAsLongAgainWhileNodesFailInTurn(long seed) {
+    double ratio = timesAsLongWhileNodesFail(seed);
+    assertTrue(ratio <= 1.5, "seed %d took %.2f times as long".formatted(seed, ratio));
+  }
+
+  @Test
+  void longBuildOfTheUnluckiestSeedIsSound() {
+    assertTrue(timesAsLongWhileNodesFail(10) > 1);
+  }
+
+  @Test
+  @ExpectedToFail("It takes about 1.6 times as long.")
+  void longBuildOfTheUnluckiestSeedTakesAtMostHalfAsLongAgain() {
+    assertTrue(timesAsLongWhileNodesFail(10) <= 1.5);
+  }
+
+  private static double timesAsLongWhileNodesFail(long seed) {
     var calm = new SimulatedBuilds(seed, 10, 40 * SECOND);
     calm.load(HUMAN_BASES);
     var cluster = new SimulatedBuilds(seed, 10, 40 * SECOND);
@@ -132,8 +149,7 @@ class BuildTest {
     cluster.load(HUMAN_BASES);
 
     assertSound(cluster, Set.of(), "seed " + seed);
-    double ratio = (double) cluster.simulation.now() / calm.simulation.now();
-    assertTrue(ratio <= 1.5, "seed %d took %.2f times as long".formatted(seed, ratio));
+    return (double) cluster.simulation.now() / calm.simulation.now();
   }
 
   @ParameterizedTest

@@ -2,7 +2,6 @@ package org.seqshard.query.sql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.seqshard.Tools;
 
 /** A server from Debian's package, which listens only on a socket in its own folder. */
 final class Postgres implements AutoCloseable {
@@ -21,7 +21,7 @@ final class Postgres implements AutoCloseable {
   private final Path programs;
 
   Postgres(Path folder) throws IOException {
-    assumeTrue(Files.isDirectory(VERSIONS), "postgresql is not installed");
+    Tools.assumeInstalled(Files.isDirectory(VERSIONS), "postgresql");
     try (Stream<Path> versions = Files.list(VERSIONS)) {
       programs = versions.max(Comparator.naturalOrder()).orElseThrow().resolve("bin");
     }

@@ -2,7 +2,6 @@ package org.seqshard.tools.bench;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.seqshard.Tools;
 import org.seqshard.formats.Inputs;
 import org.seqshard.formats.sheet.SampleSheet;
 import org.seqshard.formats.text.InputFile;
@@ -80,7 +80,7 @@ class RealGenomesTest {
 
   private static List<String> tool(String script) throws IOException {
     var shell = new Shell(folder);
-    assumeTrue(shell.hasTools(), "bowtie or bedtools is not installed");
+    Tools.assumeInstalled(shell.hasTools(), "bowtie or bedtools");
     return shell.run(script).output().lines().sorted().toList();
   }
 

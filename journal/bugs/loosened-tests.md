@@ -1,0 +1,34 @@
+# Tests that were loosened after failing runs
+
+**State:** partly fixed
+**Test:** `BuildTest.faultAtAnyStepCostsOnlyTheWorkThatWasLost`; expected to fail: `BuildTest.longBuildOfTheUnluckiestSeedTakesAtMostHalfAsLongAgain`
+
+## Who found it
+
+A model-run reader of the project's history.
+
+## How it showed
+
+`BuildTest` allowed a stalled disk 20 s where it had allowed 12, and ran on 5 nodes where it had run on 7. Its long build ran three of the ten seeds that had been measured. The fault harness no longer asked a flooded node to answer other users. A test that lacked PostgreSQL, bowtie or bedtools skipped itself, and CI passed.
+
+## What was done
+
+All are back: 12 s, on 3, 5 and 7 nodes; ten seeds; `FLOOD` among the faults that are borne. Under `.ci/run` a missing tool fails its test.
+
+With the old limit, a stalled disk took 14.4, 16.5 and 12.6 s. A trace of the orders showed waits in a row, each of which was reasonable alone:
+
+| wait | change |
+| --- | --- |
+| A copy was allowed 5 s and 1 s a megabyte. | The rate is four times the slowest that any node has shown, between 0.25 and 1 s a megabyte. Congestion slows all nodes, so it still gets its time. |
+| The stalled node got a task in every stage, and each was given away only after 2.7 s. | A node whose copies lag by a second is the last choice for a task, and is left out of a spread. |
+| A spread that included it was waited for in full, and only then was it sent a copy of its own, and waited for again. | The direct copies begin once the spread lags by a second. |
+
+## Tries and wrong guesses
+
+- I took the rate for the whole cause, since an earlier entry had blamed it. It mended only the three-node case.
+- A rate without a floor is wrong: a replica that already has its files answers a large order at once, and would set the rate to nothing.
+- Counting a node whose spread hangs as stuck would blame the sound sender for its stalled receiver.
+
+## What is left
+
+Seed 10 of the long build takes about 1.6 times the calm time, where the test asks for 1.5. Its build is sound, which a second test holds it to. That is a matter of speed, and was not worked on.
