@@ -4,13 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.Patience;
 
 class DiskWatchTest {
@@ -36,9 +34,9 @@ class DiskWatchTest {
   }
 
   @Test
-  void diskThatOnlyGivesErrorsCountsAsDead(@TempDir Path folder) throws IOException {
-    // No write to a folder succeeds, even as root.
-    var watch = DiskWatch.of(Files.createDirectory(folder.resolve("probe")), 30);
+  void diskThatOnlyGivesErrorsCountsAsDead() throws IOException {
+    // No write to a folder succeeds, even as root. This one outlasts the last probe.
+    var watch = DiskWatch.of(Path.of("src"), 30);
 
     assertTrue(Patience.await(Duration.ofSeconds(20), () -> !watch.tick(false)));
   }

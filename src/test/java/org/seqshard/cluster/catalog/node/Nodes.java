@@ -45,6 +45,7 @@ final class Nodes implements AutoCloseable {
   private static final Duration GIVE_UP = Duration.ofSeconds(90);
   private static final Duration LOST_AFTER = Duration.ofSeconds(5);
 
+  private int copies = 2;
   private final Path root;
   private final Security security = new Security(Tokens.generate());
   private final List<String> names = new ArrayList<>();
@@ -65,6 +66,14 @@ final class Nodes implements AutoCloseable {
     int port = Ports.freeBlock(count);
     IntStream.range(0, count).forEach(node -> names.add("127.0.0.1:" + (port + node)));
     start(Arrays.copyOf(all(), started));
+  }
+
+  /** A cluster that may be drained down to one node. */
+  static Nodes withOneCopy(Path root, int count) {
+    var nodes = new Nodes(root, count, 0);
+    nodes.copies = 1;
+    nodes.start(nodes.all());
+    return nodes;
   }
 
   int[] all() {
@@ -93,7 +102,8 @@ final class Nodes implements AutoCloseable {
 
   /** Completes when the node has joined. */
   CompletableFuture<Void> launch(int node, boolean recover) {
-    var founding = new NodeConfig.Founding(Settings.newBuilder().setMinCopies(2).build(), "token");
+    var founding =
+        new NodeConfig.Founding(Settings.newBuilder().setMinCopies(copies).build(), "token");
     var config =
         new NodeConfig(
             folder(node),

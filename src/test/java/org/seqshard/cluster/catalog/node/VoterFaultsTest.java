@@ -255,7 +255,7 @@ class VoterFaultsTest {
 
   @Test
   void leaderThatWasDrainedAmidCommandsCanLeadAgain() {
-    try (var nodes = new Nodes(root, 2)) {
+    try (var nodes = Nodes.withOneCopy(root, 2)) {
       int first = nodes.leader();
       int second = 1 - first;
       var catalog = nodes.at(second);
