@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -33,6 +34,8 @@ import org.seqshard.wire.PinVersion;
 /** Changes that meet others on their way to the catalog, or lose the node that builds them. */
 class ChangeOrderTest {
   private static final Cohort COHORT = new Cohort(CohortSpec.related(1, 20_000));
+
+  private static final String ONE_WAITS = "changes that wait for a build: 1";
 
   private LoadCluster cluster;
   private LoadCluster.Node builder;
@@ -150,6 +153,24 @@ class ChangeOrderTest {
   }
 
   @Test
+  @ExpectedToFail("The cluster runs one build at a time")
+  void smallLoadDoesNotWaitForALongBuild() {
+    Change small = cluster.upload(COHORT.samples(2, 3));
+    CompletableFuture<Outcome> outcome;
+    boolean waited;
+    try (var _ = builder.loads.turns().take()) {
+      outcome =
+          CompletableFuture.supplyAsync(
+              () -> taker.loads.commit(small, Optional.empty()), Thread::startVirtualThread);
+      await(() -> outcome.isDone() || builder.loads.tasks().contains(ONE_WAITS));
+      waited = !outcome.isDone();
+    }
+
+    assertTrue(outcome.join().changed());
+    assertFalse(waited);
+  }
+
+  @Test
   void editsCannotAddUpToMoreThanOneMayHold() {
     note("one", 16_000);
 
@@ -162,7 +183,7 @@ class ChangeOrderTest {
     var outcome =
         CompletableFuture.supplyAsync(
             () -> taker.loads.commit(load, Optional.of(1L)), Thread::startVirtualThread);
-    await(() -> builder.loads.tasks().contains("changes that wait for a build: 1"));
+    await(() -> builder.loads.tasks().contains(ONE_WAITS));
     return outcome;
   }
 

@@ -72,6 +72,10 @@ public record ChangeCalls(Catalog catalog) {
     if (!hasId(exchange)) {
       return OpenChange.unnamed(catalog, since);
     }
+    if (exchange.required(ID).isBlank()) {
+      throw new SeqshardException(
+          ErrorCode.BAD_INPUT, "A change_id is a random text, and never empty.");
+    }
     var id = Hashing.sha256().newHasher().putString(exchange.callWithout(SINCE_INDEX), UTF_8);
     return OpenChange.named(
         catalog,

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Versions;
@@ -278,6 +279,15 @@ class ChangeOnceTest {
         assertThrows(SeqshardException.class, () -> cluster.client().send(add.with("name", "two")));
 
     assertEquals(true, refusal.details().get("void"));
+  }
+
+  @Test
+  void emptyIdIsRefused() {
+    Call keep = Call.post("/v1/versions/keep?count=50&change_id=&since_index=0");
+
+    var refusal = assertThrows(SeqshardException.class, () -> cluster.client().send(keep));
+
+    assertEquals(ErrorCode.BAD_INPUT, refusal.code());
   }
 
   private record State(
