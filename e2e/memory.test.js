@@ -10,7 +10,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { demo, launcher, scratch, succeed } from "./cluster.js";
 
 const NODES = 3;
-const SAMPLES = 2000;
+const SAMPLES = 6000;
 const USERS = 24;
 const SMALL_HEAP = "-Xms128m -Xmx256m -XX:G1HeapRegionSize=1m -XX:ActiveProcessorCount=2";
 
@@ -35,7 +35,7 @@ async function load(name, fasta, tracks, split = "") {
 }
 
 const { dir, url, token } = await demo(launcher, "memory", { SEQSHARD_JAVA_OPTIONS: SMALL_HEAP });
-const nodeUrl = (node) => `http://127.0.0.1:${Number(new URL(url).port) + (node % NODES)}`;
+const nodeUrl = (node) => `http://127.0.0.1:${Number(new URL(url).port) + node}`;
 const bearer = (user) => ({ Authorization: `Bearer ${user}` });
 
 const tandem = bases(500) + "CA".repeat(2000) + bases(500);
@@ -61,9 +61,9 @@ const users = await Promise.all(
 const { version } = await ask("SELECT 1", 0);
 
 /** The status, and for a whole answer a digest that the order of its rows does not change. */
-async function ask(sql, caller, parameters = "") {
+async function ask(sql, caller, parameters = "", node = 0) {
   const options = { method: "POST", headers: bearer(users[caller % USERS]), body: sql };
-  const reply = await fetch(`${nodeUrl(caller)}/v1/query?${parameters}`, options);
+  const reply = await fetch(`${nodeUrl(node)}/v1/query?${parameters}`, options);
   if (reply.status !== 200) {
     return { outcome: (await reply.text()).match(/"code": ?"(\w+)"/)[1] };
   }
@@ -75,7 +75,7 @@ async function ask(sql, caller, parameters = "") {
 async function assertAllLive() {
   for (let node = 0; node < NODES; node++) {
     assert.doesNotMatch(await readFile(join(dir, `node-${node}.log`), "utf8"), /OutOfMemory/);
-    assert.ok((await ask("SELECT count(*) FROM samples", node)).version);
+    assert.ok((await ask("SELECT count(*) FROM samples", 1, "", node)).version);
   }
 }
 
@@ -83,11 +83,11 @@ const matches = (motif) => `FROM matches WHERE motif = '${motif}' AND mismatches
 const tract = matches("A".repeat(24));
 const guides = times(500, () => `'${bases(20)}'`).join(", ");
 const KINDS = [
-  ["censuses of a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "seek"],
+  ["censuses of a repeat", 300, `SELECT sample, count(*) ${tract} GROUP BY sample`, "seek"],
   ["scans for a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "scan"],
   [
     "censuses of a tandem repeat",
-    200,
+    300,
     `SELECT sample, count(*) ${matches("CA".repeat(12))} AND near(locus, 'site', 100) GROUP BY sample`,
   ],
   [
@@ -121,7 +121,8 @@ for (const [kind, callers, sql, search = "auto"] of KINDS) {
     const alone = await ask(sql, 0, parameters);
     assert.equal(alone.version, version, alone.outcome);
     const replies = await Promise.allSettled(
-      times(callers, (caller) => ask(sql, caller, `${parameters}&timeout=8`)),
+      // Most go to one gateway, and the rest load the shards through the others.
+ times(callers, (caller) => ask(sql, caller, `${parameters}&timeout=8`, Math.max(0, (caller % 8) - 5))),
     );
     await assertAllLive();
     // A listing that times out half way can only break its transfer.
@@ -145,7 +146,7 @@ test("listings that nobody reads end no node, and leave room for a load and for 
     await sleep(100);
   }
   await load("later", `>c\n${bases(100_000)}\n`, {});
-  const ofOther = await ask("SELECT name FROM regions WHERE track = 'note' LIMIT 1", NODES);
+  const ofOther = await ask("SELECT name FROM regions WHERE track = 'note' LIMIT 1", 1);
   for (const call of unread) {
     call.destroy();
   }

@@ -65,15 +65,9 @@ final class ColumnBuilder {
       codes.indexInsert(slot, value, values.size());
     }
     values.add(value);
-    if (field != Field.ATTRIBUTES) {
-      hold(value);
-    }
-    return values.size() - 1;
-  }
-
-  private void hold(Object value) {
     heldBytes += bytes(value);
     valueMemory.reach(2 * heldBytes);
+    return values.size() - 1;
   }
 
   private static long bytes(Object value) {
@@ -96,10 +90,6 @@ final class ColumnBuilder {
       cells = Arrays.copyOf(cells, 4 * row);
     }
     cells[row] = cell;
-    // Attributes travel whole with each row, even where rows share them.
-    if (field == Field.ATTRIBUTES && cell != NULL_CODE) {
-      hold(values.get((int) cell));
-    }
   }
 
   long get(int row) {

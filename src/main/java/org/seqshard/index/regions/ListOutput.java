@@ -3,6 +3,7 @@ package org.seqshard.index.regions;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.filter.Row;
 import org.seqshard.index.filter.RowCollector;
 import org.seqshard.index.filter.RowGroups;
@@ -36,6 +37,7 @@ final class ListOutput {
         oneGroup != null && keys.stream().allMatch(Field.SAMPLE::equals)
             ? new long[SUMS * Byte.SIZE * scan.getSamples().size()]
             : null;
+    WorkMemory.take(bySample == null ? 0 : (long) Long.BYTES * bySample.length);
     this.onlyCounts =
         oneGroup != null && scan.getMeasuresList().stream().allMatch(Measure.COUNT::equals);
   }

@@ -8,19 +8,24 @@ import org.seqshard.wire.Field;
 final class PoolValues {
   private static final int SLOTS = 256;
 
+  private static final int MOST_KEPT_BYTES = 512;
+
   private final long[] offsets = new long[SLOTS];
   private final @Nullable Pool[] pools = new Pool[SLOTS];
   private final @Nullable Field[] fields = new Field[SLOTS];
   private final @Nullable Object[] values = new Object[SLOTS];
 
   @Nullable Object get(Field field, Pool pool, long offset) {
-    if (field == Field.ATTRIBUTES) {
-      // These can be too large to keep many of.
-      return FieldBytes.decode(field, pool.blob(offset));
-    }
+
     int slot = (int) (offset + field.getNumber()) & (SLOTS - 1);
     if (offsets[slot] != offset || pools[slot] != pool || fields[slot] != field) {
-      values[slot] = FieldBytes.decode(field, pool.blob(offset));
+      byte[] bytes = pool.blob(offset);
+      Object value = FieldBytes.decode(field, bytes);
+      if (field == Field.ATTRIBUTES || (bytes != null && bytes.length > MOST_KEPT_BYTES)) {
+        // These can be too large to keep many of.
+        return value;
+      }
+      values[slot] = value;
       offsets[slot] = offset;
       pools[slot] = pool;
       fields[slot] = field;

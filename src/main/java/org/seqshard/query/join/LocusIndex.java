@@ -42,6 +42,11 @@ final class LocusIndex implements AutoCloseable {
 
   private static final int RECORD_BYTES = 24;
 
+  /** What the files' buffers keep at most. */
+  private static final int BUFFER_BYTES = 3 << 19;
+
+  private final MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("A join");
+
   /** Each contig's hash and first entry. */
   private final Spill contigFile;
 
@@ -70,8 +75,7 @@ final class LocusIndex implements AutoCloseable {
   /** Fetches all of the side's rows, and shows each to the observer. */
   static LocusIndex load(Side side, JoinWorkspace workspace, Consumer<Row> observer) {
     var index = new LocusIndex(side, workspace);
-    try (var memory = MemoryBudget.OF_HEAP.new Lease("A join");
-        var sorter = new RecordSorter(workspace.scratch());
+    try (var sorter = new RecordSorter(workspace.scratch());
         var row = new FetchedRows(side, workspace)) {
       var bytes = new ByteWriter();
       long paidBytes = 0;
@@ -83,12 +87,13 @@ final class LocusIndex implements AutoCloseable {
         MemorySegment record = index.found.encode(row, bytes.clear()).segment();
         if (paidBytes < SORTER_BYTES) {
           long more = 2 * (RECORD_BYTES + record.byteSize());
-          memory.take(more);
+          index.memory.take(more);
           paidBytes += more;
         }
         sorter.add(contigHash(row), row.start, record);
       }
       index.write(sorter.sorted(), workspace);
+      index.memory.give(Math.max(0, paidBytes - BUFFER_BYTES));
       return index;
     } catch (RuntimeException e) {
       index.close();
@@ -192,7 +197,8 @@ final class LocusIndex implements AutoCloseable {
 
   @Override
   public void close() {
-    try (contigFile;
+    try (memory;
+        contigFile;
         entryFile) {
       rowFile.close();
     }

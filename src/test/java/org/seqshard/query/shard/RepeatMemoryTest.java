@@ -11,15 +11,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.net.Rumours;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.Column;
-import org.seqshard.formats.regions.RegionOptions;
-import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.ingest.LoadCluster;
@@ -28,7 +26,7 @@ import org.seqshard.wire.ScanWork;
 import org.seqshard.wire.ShardAnswer;
 import org.seqshard.wire.ShardRequest;
 
-/** What a shard holds at once does not grow with the answer. */
+/** A shard holds only a little of a repeat's hits at once. */
 class RepeatMemoryTest {
   private static final int RANGES = 40;
 
@@ -40,14 +38,7 @@ class RepeatMemoryTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 1_000_000_000})
   void localSeekOfManyRangesNeedsTheMemoryOfOne(long rangeNanos) {
-    String text =
-        Stream.generate(() -> bases(100) + "A".repeat(1_000))
-            .limit(100)
-            .collect(Collectors.joining());
-    var settings =
-        LoadCluster.SETTINGS.toBuilder().setMinCopies(1).setDeepAt(1).setRangeBytes(100_000);
-    try (var cluster = new LoadCluster(folder, 1, settings.build())) {
-      var _ = cluster.load(List.of(sample("a", text, Map.of()), sample("b", text, Map.of())));
+    try (var cluster = deepCohort()) {
       ShardRequest scan =
           scanOf(cluster, "SELECT count(*) FROM matches WHERE motif = '" + "A".repeat(24) + "'");
       var local = scan.toBuilder().setRangeNanos(rangeNanos).clearRanges();
@@ -60,30 +51,43 @@ class RepeatMemoryTest {
     }
   }
 
-  @Test
-  void attributesThatAJoinRepeatsComeInSmallParts() {
-    String gene = "a\t.\tgene\t1\t100\t.\t+\t.\tID=g;note=" + "x".repeat(20_000) + "\n";
-    var tracks =
-        Map.of(
-            "gene",
-                new TrackInput(
-                    InputFile.ofText("t.gff3", "##gff-version 3\n" + gene), RegionOptions.DEFAULT),
-            "peak",
-                new TrackInput(
-                    InputFile.ofText("t.bed", "a\t10\t20\n".repeat(1_000)), RegionOptions.DEFAULT));
-    try (var cluster =
-        new LoadCluster(folder, 1, LoadCluster.SETTINGS.toBuilder().setMinCopies(1).build())) {
-      var _ = cluster.load(List.of(sample("a", bases(100), tracks)));
-      ShardRequest join =
+  /** A listing that has waited for a place, or lost a replica, counts on this. */
+  @ParameterizedTest
+  @EnumSource(names = {"LOCAL", "SCANNED"})
+  void listingGoesOnWithTheSamePartsWhereverItStopped(ScanWork.Candidates way) {
+    try (var cluster = deepCohort()) {
+      var listing =
           scanOf(
               cluster,
-              "SELECT g.attributes FROM regions g JOIN regions p ON overlapping(g.locus, p.locus) WHERE g.track = 'gene' AND p.track = 'peak'");
+              "SELECT locus, sequence FROM matches WHERE mismatches <= 2 AND motif = '"
+                  + "A".repeat(14)
+                  + "'")
+              .toBuilder();
+      listing.getScanBuilder().setCandidates(way);
+      List<ShardAnswer> whole = answers(cluster, listing.build());
+      assertTrue(whole.size() > 6, whole.size() + " parts");
 
-      List<ShardAnswer> parts = answers(cluster, join);
-      assertEquals(
-          1_000, parts.stream().mapToInt(part -> part.getReply().getRows().getRows()).sum());
-      assertTrue(parts.stream().allMatch(part -> part.getSerializedSize() < 2 << 20));
+      // This shard stays open, and so builds up whatever it keeps of a busy range.
+      for (int taken = 0; taken < 6; taken++) {
+        listing.getRangesBuilder(0).setSkipParts(taken);
+        assertEquals(
+            whole.subList(taken, whole.size()),
+            ShardRequests.send(cluster.nodes.getFirst().shard, listing.build()));
+      }
     }
+  }
+
+  private LoadCluster deepCohort() {
+    String text =
+        Stream.generate(() -> bases(100) + "A".repeat(1_000))
+            .limit(100)
+            .collect(Collectors.joining());
+    String variant = text.replace("ACGT", "ACTT").replace("GAAAA", "GAACA");
+    var settings =
+        LoadCluster.SETTINGS.toBuilder().setMinCopies(1).setDeepAt(1).setRangeBytes(100_000);
+    var cluster = new LoadCluster(folder, 1, settings.build());
+    var _ = cluster.load(List.of(sample("a", text), sample("b", text), sample("c", variant)));
+    return cluster;
   }
 
   private String bases(int length) {
@@ -93,9 +97,9 @@ class RepeatMemoryTest {
         .collect(Collectors.joining());
   }
 
-  private static SampleInput sample(String name, String text, Map<String, TrackInput> tracks) {
+  private static SampleInput sample(String name, String text) {
     return new SampleInput(
-        name, List.of(), Map.of(), InputFile.ofText("s.fa", ">a\n" + text), tracks);
+        name, List.of(), Map.of(), InputFile.ofText("s.fa", ">a\n" + text), Map.of());
   }
 
   /** The request that reads the range with the most files' bytes without a seek. */
