@@ -44,14 +44,14 @@ public final class Gateway {
   private volatile @Nullable Layout lastLayout;
 
   public Gateway(Catalog catalog, Network network, ShardService ownShard) {
-    this(catalog, network, ownShard, MAX_FAN_OUT);
+    this(catalog, network, ownShard, MAX_FAN_OUT, MemoryBudget.OF_HEAP);
   }
 
-  Gateway(Catalog catalog, Network network, ShardService ownShard, int maxFanOut) {
+  Gateway(Catalog catalog, Network network, ShardService ownShard, int maxFanOut, MemoryBudget memory) {
     this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;
-    this.shared = new NodeLink.Shared(network, MemoryBudget.OF_HEAP, this::renewed);
+    this.shared = new NodeLink.Shared(network, memory, this::renewed);
     this.connectAhead = new ConnectAhead(network.clock());
     this.maxFanOut = maxFanOut;
   }

@@ -1,5 +1,7 @@
 package org.seqshard.query.gateway;
 
+import org.jspecify.annotations.Nullable;
+import org.seqshard.common.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -38,6 +40,8 @@ class GatewayTest {
           InputFile.ofText("s.fa", ">a\nCCGATTACAGATTCCGATTACAGATTCC"),
           Map.of());
 
+  private static final long BUDGET_BYTES = 64 << 20;
+
   @TempDir Path folder;
 
   @Test
@@ -56,24 +60,47 @@ class GatewayTest {
       cluster.nodes.getFirst().kill();
 
       Engine engine = engine(later, cluster, held, new Cancellation(), Account.NONE);
-      try (RowSource rows = engine.scan(count(engine, List.of("GATTACAGATT")))) {
-        assertEquals(2L, requireNonNull(rows.next()).columns().getFirst().get(0));
-      }
+      assertEquals(2L, hits(engine, "GATTACAGATT"));
     }
   }
 
   @Test
-  void choiceOfSeedsIsChargedAndCanBeCancelled() {
+  void candidatesOfARepeatAreChargedAndGivenBack() {
     var random = new Random(1);
-    List<String> motifs =
-        Stream.generate(
-                () ->
-                    random
-                        .ints(24, 0, 10)
-                        .mapToObj(i -> "ACGTRYSWKM".substring(i, i + 1))
-                        .collect(Collectors.joining()))
-            .limit(500)
-            .toList();
+    String tracts = Stream.generate(() -> letters(random, "ACGT", 100) + "GATTACAGATTCC" + "A".repeat(1_000) + "C").limit(100).collect(Collectors.joining());
+    var sample = new SampleInput("s", List.of(), Map.of(), InputFile.ofText("s.fa", ">a\n" + tracts), Map.of());
+    var budget = new MemoryBudget(BUDGET_BYTES, BUDGET_BYTES);
+    try (var cluster = new LoadCluster(folder, 2)) {
+      var _ = cluster.load(List.of(sample));
+      LoadCluster.Node node = cluster.nodes.getFirst();
+      CatalogState state = cluster.catalog.state();
+      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, Gateway.MAX_FAN_OUT, budget);
+      Engine engine = gateway.engine(state, state.dataset(), Search.SEEK, new Cancellation(), Account.NONE);
+
+      assertEquals(97_700L, hits(engine, "A".repeat(24)));
+      try (var others = budget.new Lease("others")) {
+        others.take(BUDGET_BYTES);
+        assertEquals(100L, hits(engine, "GATTACAGATTCC"));
+        var error = assertThrows(SeqshardException.class, () -> hits(engine, "A".repeat(24)));
+        assertEquals(ErrorCode.OVERLOADED, error.code());
+      }
+      assertTrue(budget.new Lease("all").tryTake(BUDGET_BYTES));
+    }
+  }
+
+  private static String letters(Random random, String alphabet, int length) {
+    return random.ints(length, 0, alphabet.length()).mapToObj(i -> alphabet.substring(i, i + 1)).collect(Collectors.joining());
+  }
+
+  private static @Nullable Object hits(Engine engine, String motif) {
+    try (RowSource rows = engine.scan(count(engine, List.of(motif)))) {
+      return requireNonNull(rows.next()).columns().getFirst().get(0);
+    }
+  }
+
+  @Test void choiceOfSeedsIsChargedAndCanBeCancelled() {
+    var random = new Random(1);
+    List<String> motifs = Stream.generate(() -> letters(random, "ACGTRYSWKM", 24)).limit(500).toList();
     try (var cluster = new LoadCluster(folder, 2)) {
       var _ = cluster.load(List.of(SAMPLE));
       var cancellation = new Cancellation();

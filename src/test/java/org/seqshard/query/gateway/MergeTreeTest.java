@@ -1,5 +1,6 @@
 package org.seqshard.query.gateway;
 
+import org.seqshard.common.MemoryBudget;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -45,7 +46,7 @@ class MergeTreeTest {
       cluster.beforeCall = call -> methods.add(call.method());
       cluster.nodes.stream().skip(1).limit(deadNodes).forEach(LoadCluster.Node::kill);
       LoadCluster.Node node = cluster.nodes.getFirst();
-      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, 1);
+      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, 1, MemoryBudget.OF_HEAP);
       CatalogState state = cluster.catalog.state();
 
       for (Search search : Search.values()) {
