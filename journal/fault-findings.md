@@ -113,7 +113,7 @@ It followed kept templates, excerpts, the way round stalled disks and the change
 
 | finding | how it showed | what became of it |
 | --- | --- | --- |
-| **Queries of 0.02 to 0.3 s stood for a minute on one-core machines.** | `FAILURES_ARE_NAMED`, on separate machines at `d37d946`: 13 timeouts and 7 refusals on five nodes (seed 5320), and one timeout on six (seed 5314). | **Open.** See below. |
+| **Queries of 0.02 to 0.3 s stood for a minute on one-core machines.** | `FAILURES_ARE_NAMED`, on separate machines at `d37d946`: 13 timeouts and 7 refusals on five nodes (seed 5320), and one timeout on six (seed 5314). | Open at the time; see below, and [what was found later](bugs/kb1-long-calls-starve.md). |
 | **Two seeks could deadlock a one-core shard** until one's query timed out. The first read a range's edits under a cache's lock, and gave its turn to the second, which then waited for that lock. | By reading, in the search for the cause of the above. Four threads on one turn then stuck in 4 trials of 4. | Fixed in `31bc684`: none stuck in 20. No test in the suite holds it. |
 | **A template could outlive every purge,** and the purge report nothing left. | By hand: one bit flipped in the note beside it, and a restart. | Fixed in `a5a1443`. The note holds its complement too. |
 

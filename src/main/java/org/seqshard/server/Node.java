@@ -126,7 +126,7 @@ public final class Node implements Closeable {
             peers,
             admission,
             () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList(),
-            () -> Stream.concat(loads.problems().stream(), upkeep.problems().stream()).toList());
+            this::problems);
 
     List<BindableService> services = new ArrayList<>(catalog.services());
     services.addAll(
@@ -137,7 +137,6 @@ public final class Node implements Closeable {
             new CheckService(catalog, store),
             loads.service(),
             activities));
-    parts.register(RpcServer.start(addresses.peerSocket(), security, services)::close);
 
     var meters = NodeMeters.of(catalog, admission, folder);
     var users = new UserRoutes(catalog);
@@ -174,7 +173,14 @@ public final class Node implements Closeable {
             bearer -> users.caller(greeter.token(bearer)),
             folder.resolve("audit.log"),
             meters);
+    parts.register(RpcServer.start(addresses.peerSocket(), security, services)::close);
     parts.register(http::close);
+  }
+
+  private List<String> problems() {
+    return Stream.of(loads.problems(), upkeep.problems(), http.problems())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private static Path emptied(Path folder) throws IOException {

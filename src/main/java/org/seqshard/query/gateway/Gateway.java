@@ -47,7 +47,8 @@ public final class Gateway {
     this(catalog, network, ownShard, MAX_FAN_OUT, MemoryBudget.OF_HEAP);
   }
 
-  Gateway(Catalog catalog, Network network, ShardService ownShard, int maxFanOut, MemoryBudget memory) {
+  Gateway(
+      Catalog catalog, Network network, ShardService ownShard, int maxFanOut, MemoryBudget memory) {
     this.self = catalog.self().getNode();
     this.ownShard = ownShard;
     this.catalog = catalog;

@@ -1,7 +1,5 @@
 package org.seqshard.query.gateway;
 
-import org.jspecify.annotations.Nullable;
-import org.seqshard.common.MemoryBudget;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -14,12 +12,14 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
@@ -67,29 +67,43 @@ class GatewayTest {
   @Test
   void candidatesOfARepeatAreChargedAndGivenBack() {
     var random = new Random(1);
-    String tracts = Stream.generate(() -> letters(random, "ACGT", 100) + "GATTACAGATTCC" + "A".repeat(1_000) + "C").limit(100).collect(Collectors.joining());
-    var sample = new SampleInput("s", List.of(), Map.of(), InputFile.ofText("s.fa", ">a\n" + tracts), Map.of());
+    String tracts =
+        Stream.generate(
+                () -> letters(random, "ACGT", 100) + "GATTACAGATTCC" + "A".repeat(1_000) + "C")
+            .limit(100)
+            .collect(Collectors.joining());
+    var sample =
+        new SampleInput(
+            "s", List.of(), Map.of(), InputFile.ofText("s.fa", ">a\n" + tracts), Map.of());
     var budget = new MemoryBudget(BUDGET_BYTES, BUDGET_BYTES);
     try (var cluster = new LoadCluster(folder, 2)) {
       var _ = cluster.load(List.of(sample));
       LoadCluster.Node node = cluster.nodes.getFirst();
       CatalogState state = cluster.catalog.state();
-      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, Gateway.MAX_FAN_OUT, budget);
-      Engine engine = gateway.engine(state, state.dataset(), Search.SEEK, new Cancellation(), Account.NONE);
+      var gateway =
+          new Gateway(
+              cluster.catalog.at(node.name), node.peers, node.shard, Gateway.MAX_FAN_OUT, budget);
+      Engine engine =
+          gateway.engine(state, state.dataset(), Search.SEEK, new Cancellation(), Account.NONE);
 
       assertEquals(97_700L, hits(engine, "A".repeat(24)));
       try (var others = budget.new Lease("others")) {
-        others.take(BUDGET_BYTES);
-        assertEquals(100L, hits(engine, "GATTACAGATTCC"));
+        // That leaves room for the candidates as they travel, but not for sorting them.
+        others.take(BUDGET_BYTES - (1 << 20));
         var error = assertThrows(SeqshardException.class, () -> hits(engine, "A".repeat(24)));
         assertEquals(ErrorCode.OVERLOADED, error.code());
+        others.take(1 << 20);
+        assertEquals(100L, hits(engine, "GATTACAGATTCC"));
       }
       assertTrue(budget.new Lease("all").tryTake(BUDGET_BYTES));
     }
   }
 
   private static String letters(Random random, String alphabet, int length) {
-    return random.ints(length, 0, alphabet.length()).mapToObj(i -> alphabet.substring(i, i + 1)).collect(Collectors.joining());
+    return random
+        .ints(length, 0, alphabet.length())
+        .mapToObj(i -> alphabet.substring(i, i + 1))
+        .collect(Collectors.joining());
   }
 
   private static @Nullable Object hits(Engine engine, String motif) {
@@ -98,9 +112,11 @@ class GatewayTest {
     }
   }
 
-  @Test void choiceOfSeedsIsChargedAndCanBeCancelled() {
+  @Test
+  void choiceOfSeedsIsChargedAndCanBeCancelled() {
     var random = new Random(1);
-    List<String> motifs = Stream.generate(() -> letters(random, "ACGTRYSWKM", 24)).limit(500).toList();
+    List<String> motifs =
+        Stream.generate(() -> letters(random, "ACGTRYSWKM", 24)).limit(500).toList();
     try (var cluster = new LoadCluster(folder, 2)) {
       var _ = cluster.load(List.of(SAMPLE));
       var cancellation = new Cancellation();

@@ -1,6 +1,5 @@
 package org.seqshard.query.gateway;
 
-import org.seqshard.common.MemoryBudget;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -17,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.columns.RowBatch;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
@@ -46,7 +46,9 @@ class MergeTreeTest {
       cluster.beforeCall = call -> methods.add(call.method());
       cluster.nodes.stream().skip(1).limit(deadNodes).forEach(LoadCluster.Node::kill);
       LoadCluster.Node node = cluster.nodes.getFirst();
-      var gateway = new Gateway(cluster.catalog.at(node.name), node.peers, node.shard, 1, MemoryBudget.OF_HEAP);
+      var gateway =
+          new Gateway(
+              cluster.catalog.at(node.name), node.peers, node.shard, 1, MemoryBudget.OF_HEAP);
       CatalogState state = cluster.catalog.state();
 
       for (Search search : Search.values()) {
