@@ -15,6 +15,7 @@ import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
+import org.seqshard.query.sql.shape.Shape;
 import org.seqshard.tools.reference.Reference;
 
 /**
@@ -154,6 +155,17 @@ class KnownAnswersTest {
     List<String> expected = List.of(rows.split("; "));
     assertEquals(expected, Answers.sorted(Answers.UNPUSHED, query, TWO_SAMPLES));
     assertEquals(expected, Answers.sorted(Answers.PUSHED, query, new ScanInterpreter(TWO_SAMPLES)));
+  }
+
+  @Test
+  void nameThatTheQueryGivesKeepsItsColumn() {
+    String query = "SELECT 1 AS a, 2 AS a, 3 AS a_2, count(*), 5 AS \"count\"";
+
+    assertEquals(
+        List.of("a", "a_3", "a_2", "count_2", "count"),
+        Answers.PUSHED.plan(Shape.of(query), new Cancellation()).headings().stream()
+            .map(Heading::name)
+            .toList());
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -188,6 +190,22 @@ class PlannerTest {
         assertThrows(
             SeqshardException.class, () -> Answers.lines(sql, query.formatted(rows), engine));
     assertTrue(error.getMessage().contains("may hold in memory"), error.getMessage());
+  }
+
+  @Test
+  void copiesOfLongTextInOneRowAreCharged() {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(500_000, 1_000_000));
+    String copies =
+        IntStream.rangeClosed(2, 20)
+            .mapToObj("length(substr(s, %d))"::formatted)
+            .collect(Collectors.joining(", "));
+
+    assertEquals(
+        ErrorCode.TOO_LARGE,
+        failure(
+            sql,
+            "SELECT %s FROM (SELECT max('%s') AS s FROM samples)"
+                .formatted(copies, "A".repeat(50_000))));
   }
 
   @Test

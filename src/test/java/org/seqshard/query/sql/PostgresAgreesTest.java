@@ -88,7 +88,7 @@ class PostgresAgreesTest {
                 "ROLLUP",
                 "need a frame that holds",
                 "name before each column",
-                "could order its ties")
+                "'sample' is ambiguous")
             .anyMatch(refusal.getMessage()::contains);
   }
 

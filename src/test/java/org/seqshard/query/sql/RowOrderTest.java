@@ -60,6 +60,10 @@ class RowOrderTest {
           SELECT count(*) FROM samples WHERE coalesce((SELECT name FROM regions WHERE track = 'peak' LIMIT 1), 'x') || '' IS NULL OR nullif((SELECT strand FROM regions LIMIT 1), '+') = '+' => 0
           SELECT count(*) FROM samples s WHERE nullif((SELECT strand FROM regions r WHERE r.sample = s.sample ORDER BY chrom LIMIT 1), '+') = '+' => 0
           SELECT count(*) FROM samples s WHERE EXISTS (WITH t AS (SELECT locus, row_number() OVER (ORDER BY strand) AS i FROM regions r WHERE r.sample = s.sample) SELECT 1 FROM t a JOIN t b USING (i) WHERE a.locus <> b.locus) => 0
+          SELECT count(*) FROM samples s WHERE EXISTS (WITH t AS (SELECT locus, last_value(locus) OVER (ORDER BY strand) AS l FROM regions r WHERE r.sample = s.sample) SELECT * FROM t EXCEPT SELECT * FROM t) => 0
+          SELECT count(*) FROM samples s WHERE EXISTS (WITH t AS (SELECT string_agg(name, '') FILTER (WHERE score > 1) AS n, count(DISTINCT chrom) AS c FROM regions r WHERE r.sample = s.sample) SELECT * FROM t EXCEPT SELECT * FROM t) => 0
+          SELECT count(*) FROM samples s WHERE nullif((SELECT strand FROM regions r WHERE r.sample = s.sample LIMIT 1), '+') = '+' => 0
+          SELECT count(*) FROM samples s WHERE coalesce((SELECT chrom_end FROM (SELECT * FROM regions r WHERE r.sample = s.sample ORDER BY chrom_end DESC) LIMIT 1), 0) = (SELECT max(chrom_end) FROM regions r WHERE r.sample = s.sample) => 5
           """)
   void allReadersSeeTheSameRows(String query, String answer) {
     for (int seed = 0; seed < ORDERS; seed++) {

@@ -26,6 +26,27 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  /** In v, x is '5' for sample A and 'NA' for B. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT x FROM v WHERE x NOT IN ('NA', '') AND x::int > 1 => 5
+          SELECT n FROM (SELECT x::int AS n FROM v WHERE x NOT LIKE 'N%') WHERE n BETWEEN 1.5 AND 9.5 => 5
+          SELECT x <> 'NA' AND x::int > 1, x = 'NA' OR x::int > 9 FROM v => false true; true false
+          SELECT count(*) FROM v LEFT JOIN regions ON x NOT LIKE 'N%' AND x::int > chrom_start => 4
+          SELECT sum(x::int) FILTER (WHERE x <> 'NA'), count(x::int) FILTER (WHERE x = '') FROM v => 5 0
+          SELECT (SELECT x::int FROM v WHERE v.sample = r.sample) FROM regions r WHERE name = 'g1' => 5
+          """)
+  void guardComesFirst(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(
+        "WITH v AS (SELECT sample, replace(replace(sample, 'A', '5'), 'B', 'NA') AS x FROM samples) "
+            + query,
+        rows);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = "=>",
@@ -154,6 +175,7 @@ class StandardMeaningTest {
           SELECT sample FROM regions GROUP BY sample HAVING sample IN (SELECT sample FROM (SELECT sample, rank() OVER (ORDER BY sample) AS r FROM samples) WHERE r < 2) => A
           SELECT sample FROM regions r GROUP BY sample HAVING EXISTS (SELECT 1 FROM samples s WHERE s.contigs * 2 < count(r.chrom)) => A
           SELECT sample FROM samples ORDER BY tags, sample LIMIT 1 => B
+          SELECT (SELECT count(*) FROM regions r JOIN matches m ON r.score = m.mismatches::float WHERE motif = 'ACGTA' AND mismatches <= 1 AND m.chrom_start < s.bases) FROM (SELECT * FROM samples LIMIT 2) s => 0; 1
           SELECT tags[contigs], round('3.55', 1) FROM samples WHERE sample = 'A' => lung 3.6
           SELECT sum(NULL), avg(k), stddev(k) FROM (SELECT NULL AS k FROM samples) => null null null
           SELECT lag(coalesce(sample, 'all'), 1, 'x') OVER (ORDER BY sample DESC), lag(count(sample), 1, 0) OVER (ORDER BY sample DESC) FROM samples GROUP BY ROLLUP(sample) => B 1; all 2; x 0

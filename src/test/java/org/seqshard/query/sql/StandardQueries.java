@@ -202,7 +202,7 @@ final class StandardQueries {
               PLACE + " mismatches:0");
       case 6 ->
           table(
-              "(SELECT * FROM regions WHERE chrom_start <> 4 AND 24 / (chrom_start - 4) < 9)",
+              "(SELECT * FROM regions WHERE chrom_start NOT IN (4, 99) AND 24 / (chrom_start - 4) < 9)",
               alias,
               "TRUE",
               PLACE + " name:2 score:1");
@@ -248,6 +248,7 @@ final class StandardQueries {
                       "count(DISTINCT %2$s)",
                       "sum(%s)",
                       "sum(DISTINCT %s)",
+                      "sum(12 / (%1$s - 2)) FILTER (WHERE %1$s <> 2)",
                       "max(%s)")
                   .formatted(x, any);
           case REAL ->
@@ -265,7 +266,8 @@ final class StandardQueries {
                   .formatted(x, number, finite);
           default -> pick("min(%s)", "max(%s)", "string_agg(%s, '/' ORDER BY %1$s)").formatted(x);
         };
-    boolean filtered = random.nextInt(3) == 0 && !call.startsWith("string_agg");
+    boolean filtered =
+        random.nextInt(3) == 0 && !call.startsWith("string_agg") && !call.contains("FILTER");
     call += filtered ? " FILTER (WHERE " + condition(rows, 0) + ")" : "";
     // DISTINCT would tell PostgreSQL's last digits apart.
     return cast(type == Type.REAL ? "floor(" + call + " * 1024 + 0.37) / 1024" : call, type);

@@ -57,6 +57,8 @@ public final class Frontend {
     try {
       SqlNode parsed =
           SqlParser.create(" ".repeat(from) + text.substring(from), PARSER).parseStmt();
+      // The parser shares the value of a CASE among its branches, and windows are shared next.
+      SizeLimit.check(parsed);
       NamedWindows.writeOut(parsed);
       AllowList.check(parsed);
       CalciteCatalogReader tables = Tables.reader(cluster);
@@ -90,13 +92,18 @@ public final class Frontend {
   private static List<Heading> headings(RelRoot root, SqlNode query) {
     List<Heading> headings = new ArrayList<>();
     Set<String> taken = new HashSet<>();
+    Set<String> givenNames = Set.copyOf(root.validatedRowType.getFieldNames());
     for (RelDataTypeField field : root.validatedRowType.getFieldList()) {
       String base =
           SqlUtil.isGeneratedAlias(field.getName())
               ? nameOf(query, field.getIndex())
               : field.getName();
+      boolean given = !SqlUtil.isGeneratedAlias(field.getName());
       String name = base;
-      for (int copy = 2; !taken.add(name); copy++) {
+      // A name that is made up gives way to one that the query has given, wherever that stands.
+      for (int copy = 2;
+          ((copy > 2 || !given) && givenNames.contains(name)) || !taken.add(name);
+          copy++) {
         name = base + "_" + copy;
       }
       ColumnType type =

@@ -42,6 +42,9 @@ final class KeyedSubQuery {
   private final RelNode domain;
   private boolean readsDomain;
 
+  /** Whether rows that no outer row asks for must be left out, since they might fail. */
+  private boolean onlyAskedRows;
+
   /** The domain has each combination of the values once. */
   KeyedSubQuery(OuterRow outer, List<RexNode> values, RelNode domain) {
     this.rex = Rels.rex(domain);
@@ -122,7 +125,7 @@ final class KeyedSubQuery {
         }
       }
     }
-    if (key.size() == values.size()) {
+    if (key.size() == values.size() && !onlyAskedRows) {
       return Rels.append(Rels.filter(query.rows(), reading(key).apply(conditions)), key);
     }
     List<RexNode> domainKey = RexUtil.shift(Rels.columns(domain), Rels.width(query.rows()));
@@ -147,6 +150,7 @@ final class KeyedSubQuery {
   }
 
   private RelNode keyed(Project project) {
+    onlyAskedRows |= Guarded.inProjection(project);
     RelNode input = keyed(project.getInput());
     List<RexNode> key = keyOf(input);
     var withinKey =

@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.rewrite;
 
-import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -11,18 +10,16 @@ import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.Sort;
-import org.apache.calcite.rex.RexBuilder;
-import org.apache.calcite.rex.RexFieldCollation;
+import org.apache.calcite.rel.logical.LogicalSort;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.util.ImmutableIntList;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.query.sql.scan.OnceRel;
 
 /** The operators whose rows depend on the order of their input, which scans do not fix. */
@@ -74,84 +71,46 @@ final class OpenChoices {
     return windows;
   }
 
-  /** The operator with all its ties broken by the values of its rows, so that it has no choice. */
+  /**
+   * The operator with its ties broken by the values of its rows, so that it has no choice. Its
+   * input must have been settled. Sorts and windows keep the order of the ties that they are given.
+   */
   static RelNode settled(RelNode operator) {
-    if (!chooses(operator)) {
+    if (operator instanceof Sort sort && !sort.getSortExps().isEmpty()) {
+      return sort.copy(
+          sort.getTraitSet(),
+          sort.getInput(),
+          followedBy(sort.getCollation(), ImmutableBitSet.range(Rels.width(sort))));
+    }
+    if (!chooses(operator) || isOrdered(operator.getInput(0))) {
       return operator;
     }
-    if (operator instanceof Sort sort) {
-      RelCollation all =
-          followedBy(sort.getCollation(), ImmutableIntList.identity(Rels.width(sort)));
-      return sort.copy(sort.getTraitSet(), sort.getInput(), all);
-    }
-    if (operator instanceof Aggregate groups) {
-      return groups.copy(
-          groups.getTraitSet(),
-          groups.getInput(),
-          groups.getGroupSet(),
-          groups.getGroupSets(),
-          groups.getAggCallList().stream().map(OpenChoices::settled).toList());
-    }
-    List<RexNode> read =
-        RelOptUtil.InputFinder.bits(((Project) operator).getProjects(), null).asList().stream()
-            .map(Rels.columns(operator.getInput(0))::get)
-            .toList();
-    return operator.accept(
-        new RexShuttle() {
-          @Override
-          public RexNode visitOver(RexOver over) {
-            return chooses(over) ? settled(Rels.rex(operator), over, read) : over;
-          }
-        });
+    RelNode input = operator.getInput(0);
+    ImmutableBitSet read =
+        operator instanceof Project project
+            ? RelOptUtil.InputFinder.bits(project.getProjects(), null)
+            : ImmutableBitSet.range(Rels.width(input));
+    RelNode sorted =
+        read.isEmpty()
+            ? input
+            : LogicalSort.create(input, followedBy(RelCollations.EMPTY, read), null, null);
+    return operator.copy(operator.getTraitSet(), List.of(sorted));
   }
 
-  private static AggregateCall settled(AggregateCall call) {
-    if (!joinsTexts(call)) {
-      return call;
-    }
-    refuseIf(call.hasFilter());
-    return call.withCollation(followedBy(call.getCollation(), call.getArgList()));
+  private static boolean isOrdered(RelNode rows) {
+    return switch (rows) {
+      case OnceRel _ -> true;
+      case Sort sort when !sort.getSortExps().isEmpty() -> true;
+      case Sort _, Project _, Filter _ -> isOrdered(rows.getInput(0));
+      default -> false;
+    };
   }
 
-  private static RexNode settled(RexBuilder rex, RexOver over, List<RexNode> columns) {
-    RexWindow window = over.getWindow();
-    // More keys would move an end of the frame that lies at the last of the row's ties.
-    refuseIf(
-        !window.isRows()
-            && !over.isA(BY_PLACE)
-            && !(window.getLowerBound().isUnbounded()
-                && (window.getUpperBound().isUnbounded()
-                    || (over.isA(SqlKind.FIRST_VALUE) && window.getUpperBound().isCurrentRow()))));
-    List<RexFieldCollation> keys = new ArrayList<>(window.orderKeys);
-    columns.stream()
-        .filter(column -> window.orderKeys.stream().noneMatch(key -> key.left.equals(column)))
-        .forEach(column -> keys.add(new RexFieldCollation(column, Set.of())));
-    return rex.makeOver(
-        over.getType(),
-        over.getAggOperator(),
-        over.getOperands(),
-        window.partitionKeys,
-        ImmutableList.copyOf(keys),
-        window.getLowerBound(),
-        window.getUpperBound(),
-        window.isRows(),
-        true,
-        false,
-        false);
-  }
-
-  private static RelCollation followedBy(RelCollation order, List<Integer> columns) {
+  private static RelCollation followedBy(RelCollation order, ImmutableBitSet columns) {
     // A key that comes again is dropped.
     return RelCollations.of(
         Rels.concat(
-            order.getFieldCollations(), columns.stream().map(RelFieldCollation::new).toList()));
-  }
-
-  private static void refuseIf(boolean refused) {
-    if (refused) {
-      throw new SeqshardException(
-          ErrorCode.BAD_QUERY,
-          "This correlated subquery is read twice, and could order its ties in two ways. Give its window a frame of ROWS, or its string_agg a CASE in place of FILTER.");
-    }
+            order.getFieldCollations(),
+            columns.asList().stream().map(RelFieldCollation::new).toList()));
   }
 }

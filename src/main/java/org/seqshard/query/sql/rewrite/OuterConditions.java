@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditions choose the rows of one outer row
  */
 record OuterConditions(RelNode rows, List<RexNode> conditions) {
-  /** Null if the subquery reads the outer row in another way. */
+  /** Null if the subquery reads the outer row in another way, or guards an expression with it. */
   static @Nullable OuterConditions of(RelNode query, OuterRow outer) {
     if (!outer.isReadBy(query)) {
       return new OuterConditions(query, List.of());
@@ -30,7 +30,9 @@ record OuterConditions(RelNode rows, List<RexNode> conditions) {
     }
     if (query instanceof Project project) {
       List<RexNode> columns = project.getProjects();
-      return project.containsOver() || columns.stream().anyMatch(outer::isReadBy)
+      return project.containsOver()
+              || Guarded.inProjection(project)
+              || columns.stream().anyMatch(outer::isReadBy)
           ? null
           : new OuterConditions(
               Rels.project(input.rows, Rels.concat(columns, Rels.columns(input.rows))),

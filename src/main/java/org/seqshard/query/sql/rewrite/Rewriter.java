@@ -8,8 +8,11 @@ import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.rules.AggregateReduceFunctionsRule;
 import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.rules.FilterProjectTransposeRule;
 import org.apache.calcite.rel.rules.PruneEmptyRules;
 import org.apache.calcite.sql.SqlKind;
 import org.seqshard.query.sql.scan.Rewrite;
@@ -24,7 +27,10 @@ public record Rewriter(Slots slots, boolean pushdown) {
   private static final List<RelOptRule> LOWER_FILTERS =
       List.of(
           CoreRules.FILTER_MERGE,
-          CoreRules.FILTER_PROJECT_TRANSPOSE,
+          // Calcite's default holds back all of a filter that reads an outer row, motifs included.
+          FilterProjectTransposeRule.Config.DEFAULT
+              .withOperandFor(Filter.class, _ -> true, Project.class, _ -> true)
+              .toRule(),
           CoreRules.FILTER_INTO_JOIN,
           CoreRules.JOIN_CONDITION_PUSH,
           CoreRules.FILTER_SORT_TRANSPOSE,
@@ -67,6 +73,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
             new KeepTotalRow(),
             new FeedFromSubQuery(slots),
             new RemoveSubQueries(),
+            new GuardByFilter(),
             new Decorrelate(false));
     // An outer table must have its motifs before it is copied.
     plan = lowerFilters(plan);

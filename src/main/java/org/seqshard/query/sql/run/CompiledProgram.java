@@ -31,9 +31,8 @@ final class CompiledProgram implements Program {
   private final List<ColumnType> types;
 
   CompiledProgram(RelNode operators) {
-    code =
-        EnumerableInterpretable.toBindable(
-            stashed, null, Compiler.toEnumerable(operators), EnumerableRel.Prefer.ARRAY);
+    EnumerableRel plan = Compiler.toEnumerable(operators);
+    code = CompilerMemory.charging(() -> EnumerableInterpretable.toBindable(stashed, null, plan, EnumerableRel.Prefer.ARRAY));
     types =
         operators.getRowType().getFieldList().stream()
             .map(field -> Types.columnType(field.getType()).orElseThrow())

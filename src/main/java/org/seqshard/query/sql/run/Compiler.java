@@ -67,7 +67,12 @@ public final class Compiler {
                 .everywhere(new LowerKeys().everywhere(new LowerTotals().everywhere(plan))),
             List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
     return (EnumerableRel)
-        implement(new LowerCalls().everywhere(new LowerSequences().everywhere(plan)));
+        implement(
+            new LowerCalls()
+                .everywhere(
+                    new ChargeCopies()
+                        .everywhere(
+                            new GuardsFirst().everywhere(new LowerSequences().everywhere(plan)))));
   }
 
   private static RelNode implement(RelNode operator) {

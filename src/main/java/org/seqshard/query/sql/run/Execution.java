@@ -35,6 +35,7 @@ public final class Execution implements Bindings, AutoCloseable {
   private final Set<RowSource> open = new HashSet<>();
   private final NamedChroms chroms = new NamedChroms();
   private final Map<Integer, List<@Nullable Object>> storedRows = new HashMap<>();
+  private final Map<Long, Object> copies = new HashMap<>();
   private MemoryBudget.@Nullable Holding aggregates;
 
   /** The lifted values fill the first slots, and the feeds fill the rest when first asked. */
@@ -134,6 +135,11 @@ public final class Execution implements Bindings, AutoCloseable {
   /** The rows of each {@link StoredRows} that has run, by its number. */
   Map<Integer, List<@Nullable Object>> storedRows() {
     return storedRows;
+  }
+
+  /** Charges for a call's result, in place of its last one. */
+  void holdCopy(long call, long bytes) {
+    memory.holdAfresh(copies.computeIfAbsent(call, _ -> new Object()), "A row").add(bytes);
   }
 
   /** For what aggregates keep beyond their fixed size, which no {@link Guard} can foresee. */

@@ -1,13 +1,10 @@
 package org.seqshard.query.sql.run;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
@@ -67,9 +64,7 @@ final class LowerCalls implements Rewrite {
           project.getProjects().stream().map(column -> oneZero(rex, column)).toList();
       return project.copy(project.getTraitSet(), project.getInput(), columns, project.getRowType());
     }
-    return lowered instanceof Filter filter
-        ? filter.copy(filter.getTraitSet(), filter.getInput(), inOrder(rex, filter.getCondition()))
-        : lowered;
+    return lowered;
   }
 
   /** Groups, joins and sorts compare boxed numbers, which tell -0.0 from 0.0. */
@@ -77,21 +72,6 @@ final class LowerCalls implements Rewrite {
     return !column.isA(SqlKind.INPUT_REF) && column.getType().getSqlTypeName() == SqlTypeName.DOUBLE
         ? RowFunction.call(rex, column.getType(), "oneZero", List.of(column))
         : column;
-  }
-
-  /** Generated code evaluates all of an AND, even where {@code n > 0} was to guard a division. */
-  private static RexNode inOrder(RexBuilder rex, RexNode condition) {
-    List<RexNode> conjuncts = RelOptUtil.conjunctions(condition);
-    if (conjuncts.size() < 2) {
-      return condition;
-    }
-    List<RexNode> cases = new ArrayList<>();
-    for (RexNode conjunct : conjuncts) {
-      cases.add(rex.makeCall(SqlStdOperatorTable.IS_NOT_TRUE, conjunct));
-      cases.add(rex.makeLiteral(false));
-    }
-    cases.add(rex.makeLiteral(true));
-    return rex.makeCall(SqlStdOperatorTable.CASE, cases);
   }
 
   private static final class Calls extends RexShuttle {
@@ -150,7 +130,10 @@ final class LowerCalls implements Rewrite {
         return call(type, "textOfReal", operands.getFirst());
       }
       if (BUILDING_TEXT.contains(operator)) {
-        return shortText(call.clone(type, operands.stream().map(this::shortText).toList()));
+        List<RexNode> parts = operands.stream().map(this::shortText).toList();
+        return operator.equals(SqlStdOperatorTable.REPLACE)
+            ? RowFunction.call(rex, type, "replace", parts)
+            : shortText(call.clone(type, parts));
       }
       return RexUtil.flatten(rex, call);
     }

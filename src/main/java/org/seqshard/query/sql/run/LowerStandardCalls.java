@@ -9,11 +9,11 @@ import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinInfo;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
-import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
@@ -60,16 +60,16 @@ final class LowerStandardCalls extends RexShuttle {
   static RelNode in(RelNode operator) {
     var lower = new LowerStandardCalls(Rels.rex(operator));
     if (operator instanceof Join join) {
-      List<RexNode> others = join.analyzeCondition().nonEquiConditions;
       RelOptUtil.conjunctions(join.getCondition()).stream()
-          .filter(
-              part ->
-                  part instanceof RexCall call
-                      && !others.contains(part)
-                      && call.getOperands().stream().allMatch(RexInputRef.class::isInstance))
+          .filter(part -> isKeyOf(join, part))
           .forEach(lower.hashKeys::add);
     }
     return operator.accept(lower);
+  }
+
+  /** Whether a conjunct of the join's condition equates a column of each side. */
+  static boolean isKeyOf(Join join, RexNode conjunct) {
+    return !JoinInfo.of(join.getLeft(), join.getRight(), conjunct).leftKeys.isEmpty();
   }
 
   @Override
@@ -88,6 +88,9 @@ final class LowerStandardCalls extends RexShuttle {
     if (call.isA(SqlKind.BINARY_COMPARISON)
         && operands.stream().anyMatch(LowerStandardCalls::isReal)) {
       return call.clone(call.getType(), operands.stream().map(this::order).toList());
+    }
+    if (call.isA(Set.of(SqlKind.AND, SqlKind.OR))) {
+      return RexUtil.flatten(rex, call);
     }
     if (call.isA(SqlKind.ITEM)
         && operands.getLast().getType().getSqlTypeName() == SqlTypeName.BIGINT) {

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.run;
 
+import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import java.util.Optional;
 import java.util.Set;
@@ -153,14 +154,36 @@ public final class RowFunctions {
     return new LikePattern(shortText(pattern), escape, ignoreCase).matches(shortText(text));
   }
 
-  public static String shortText(String text) {
+  /** The text, which the call with this number has made. */
+  public static String copied(DataContext root, String text, long call) {
     if (text.length() > MAX_BUILT_CHARS) {
+      Context.execution(root).holdCopy(call, text.length());
+    }
+    return text;
+  }
+
+  /** Checks the result's length first, which can be the square of the limit. */
+  public static String replace(String text, String sought, String replacement) {
+    if (sought.isEmpty()) {
+      return text;
+    }
+    long found = Splitter.on(sought).splitToStream(text).count() - 1;
+    requireShort(text.length() + found * (replacement.length() - sought.length()));
+    return text.replace(sought, replacement);
+  }
+
+  public static String shortText(String text) {
+    requireShort(text.length());
+    return text;
+  }
+
+  private static void requireShort(long chars) {
+    if (chars > MAX_BUILT_CHARS) {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
           "LIKE, ||, concat and replace work on text of up to %,d characters."
               .formatted(MAX_BUILT_CHARS));
     }
-    return text;
   }
 
   static boolean onOneContig(Locus a, Locus b) {

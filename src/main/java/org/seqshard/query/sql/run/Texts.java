@@ -1,12 +1,14 @@
 package org.seqshard.query.sql.run;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.calcite.runtime.SqlFunctions;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -44,8 +46,10 @@ public final class Texts {
   }
 
   public static String splitPart(String text, String separator, long part) {
-    return SqlFunctions.splitPart(
-        text, separator, Math.clamp(part, -Integer.MAX_VALUE, Integer.MAX_VALUE));
+    Iterable<String> parts =
+        separator.isEmpty() ? List.of(text) : Splitter.on(separator).split(text);
+    long index = part < 0 ? Iterables.size(parts) + part : part - 1;
+    return index < 0 ? "" : Streams.stream(parts).skip(index).findFirst().orElse("");
   }
 
   /** Takes away all of the given characters, as PostgreSQL does. */
