@@ -117,6 +117,10 @@ class RefusalTest {
           SELECT 1 FROM samples a LEFT JOIN samples b ON a.bases IN (SELECT chrom_end FROM regions r WHERE r.sample = b.sample) => only one of its sides
           SELECT bases::(1) FROM samples => column 13: A type must follow
           SELECT count(*) FROM regions GROUP BY chrom_start // 1000 => There is no "//"
+          SELECT count(*) FROM regions GROUP BY chrom QUALIFY rank() OVER (ORDER BY track) = 1 => is not being grouped
+          SELECT sample, count(*) FROM matchs WHERE pam = 'NGG' GROUP BY sample => Did you mean "matches"?
+          SELECT sample, count(*) FROM (SELECT smple FROM samples) GROUP BY sample => Did you mean "sample"?
+          SELECT 1 FROM regions GROUP BY sample HAVING EXISTS (SELECT 1 FROM samples WHERE bases < max(score)) => only columns of an outer query
           SELECT abs(-2147483647 - 1) => too large for its type
           SELECT -(-2147483647 - 1) => too large for its type
           SELECT (-9223372036854775807 - 1) / -1 => too large for its type
@@ -152,6 +156,19 @@ class RefusalTest {
     assertEquals(Map.of("line", 5L, "column", 31), refusal(Answers.PUSHED, query).details());
   }
 
+  /** Each window adds locals to one generated method, whose compiler needs their square. */
+  @Test
+  void queryThatWouldFillTheHeapWhileItIsCompiledIsRefused() {
+    String windows =
+        IntStream.range(0, 700)
+            .mapToObj("sum(score) OVER (ORDER BY chrom_end + %d)"::formatted)
+            .collect(Collectors.joining(", "));
+
+    String message = refusal(Answers.PUSHED, "SELECT " + windows + " FROM regions").getMessage();
+
+    assertTrue(message.startsWith("Compiling so long a query"), message);
+  }
+
   @Test
   void constantThatFailsIsTheUsersMistakeEachTime() {
     for (int run = 0; run < 2; run++) {
@@ -179,7 +196,7 @@ class RefusalTest {
         "SELECT name FROM regions WHERE name NOT IN (".repeat(30) + "SELECT 'a'" + ")".repeat(30),
         "SELECT " + "NOT ".repeat(9000) + "TRUE",
         "SELECT " + "CASE ".repeat(40) + "1" + " WHEN 1 THEN 2 WHEN 3 THEN 4 END".repeat(40),
-"SELECT " + "nullif(".repeat(45) + "1" + ", 2)".repeat(45),
+        "SELECT " + "nullif(".repeat(45) + "1" + ", 2)".repeat(45),
         "SELECT 1 FROM samples GROUP BY " + "ROLLUP(bases), ".repeat(30) + "sample",
         "WITH t0 AS (SELECT 1 AS x)" + doublingTables + " SELECT * FROM t30",
         "WITH t0 AS (SELECT sample AS x FROM samples)" + doublingText + " SELECT * FROM t40",

@@ -1,7 +1,9 @@
 package org.seqshard.query.sql;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Queries whose meaning in SQL is not the one that Calcite gives them. See {@link KnownAnswersTest}
@@ -18,12 +20,21 @@ class StandardMeaningTest {
           SELECT count(*) FROM matches a JOIN matches b ON a.sequence = b.sequence WHERE a.motif = 'CCC' AND b.motif = 'CCC' AND a.pam = 'A' => 19
           SELECT count(*) FROM matches WHERE motif = 'CCC' AND sequence IN (SELECT sequence FROM matches WHERE motif = 'CCC' AND pam5 = 'GG') => 19
           SELECT n.sample FROM (SELECT coalesce(attributes['site'], 'A') AS normal FROM samples) t JOIN samples n ON n.sample = t.normal WHERE tagged(n.sample, 'lung') => A
-          SELECT count(*) FROM (SELECT * FROM regions WHERE chrom_start > 0 AND 20 / chrom_start > 1) a JOIN regions b ON a.chrom_start = b.chrom_start => 1
+          SELECT count(*) FROM (SELECT * FROM regions WHERE name IN ('g2', 'g3') AND 20 / chrom_start > 1) a JOIN regions b ON a.chrom_start = b.chrom_start => 1
           SELECT count(*) FROM regions a JOIN samples s ON a.chrom_end = s.bases AND ((20 / (a.chrom_end - 4) > 0 AND s.bases = 10) OR (a.name = 'g3' AND s.bases = 30)) => 2
           SELECT count(*) FROM regions WHERE sample <> 'B' AND 1 / (position(sample IN 'BA') - 1) = 1 => 3
           """)
   void conditionStaysWithItsOwnRows(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** As in PostgreSQL, a condition on one table is tried before the join that would guard it. */
+  @Test
+  @ExpectedToFail
+  void joinGuardsACondition() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT name FROM regions JOIN (VALUES 'g2') v(name) USING (name) WHERE 10 / chrom_start > 1",
+        "g2");
   }
 
   /** In v, x is '5' for sample A and 'NA' for B. */
@@ -126,7 +137,7 @@ class StandardMeaningTest {
       textBlock =
           """
           SELECT min(score / 0), max(-score / 0), min((score - 1) / 0), max((score - 1) / 0), count(DISTINCT score) FROM regions => Infinity -Infinity Infinity NaN 3
-          SELECT (SELECT score / 0 FROM regions WHERE name = 'g1') => Infinity
+          SELECT (SELECT chrom_end / 0.0 FROM regions WHERE name = 'g1') => Infinity
           SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY -1 / (score - 1)) FROM regions => -Infinity
           SELECT round(x, 2), x::decimal(5, 2), x % 2 FROM (SELECT score / 0 AS x FROM regions WHERE name = 'g1') => Infinity Infinity NaN
           SELECT x > 5, NOT (x > 5), x = x + 1, x BETWEEN 1.5 AND 9.5, greatest(x, 1), greatest(1, x), least(x, 1) FROM (SELECT (score - 1) / 0 AS x FROM regions WHERE name = 'g1') => true false true false NaN NaN 1.0
@@ -175,6 +186,11 @@ class StandardMeaningTest {
           SELECT sample FROM regions GROUP BY sample HAVING sample IN (SELECT sample FROM (SELECT sample, rank() OVER (ORDER BY sample) AS r FROM samples) WHERE r < 2) => A
           SELECT sample FROM regions r GROUP BY sample HAVING EXISTS (SELECT 1 FROM samples s WHERE s.contigs * 2 < count(r.chrom)) => A
           SELECT sample FROM samples ORDER BY tags, sample LIMIT 1 => B
+          SELECT sample FROM samples s WHERE EXISTS (SELECT 1 FROM regions r GROUP BY r.sample HAVING r.sample = s.sample AND count(*) > contigs) => A
+          SELECT (SELECT bases + count(*) FROM regions r WHERE r.sample = s.sample) FROM samples s => 11; 33
+          SELECT count(*) FROM matches m, samples s, regions r WHERE m.sample = s.sample AND r.name = 'g1' AND ((motif = 'ACGTA' AND bases = 30) OR (motif = 'GAATTC' AND r.score = 1)) => 3
+          SELECT sum(score) AS score FROM regions GROUP BY sample QUALIFY rank() OVER (ORDER BY score) = 1 => 6.0
+          WITH h AS (SELECT motif, string_agg(strand, '' ORDER BY strand) AS s FROM matches GROUP BY motif) SELECT s FROM h WHERE motif = 'GAATTC' UNION ALL SELECT s FROM h WHERE motif = 'ACGTA' => +; +-
           SELECT (SELECT count(*) FROM regions r JOIN matches m ON r.score = m.mismatches::float WHERE motif = 'ACGTA' AND mismatches <= 1 AND m.chrom_start < s.bases) FROM (SELECT * FROM samples LIMIT 2) s => 0; 1
           SELECT tags[contigs], round('3.55', 1) FROM samples WHERE sample = 'A' => lung 3.6
           SELECT sum(NULL), avg(k), stddev(k) FROM (SELECT NULL AS k FROM samples) => null null null

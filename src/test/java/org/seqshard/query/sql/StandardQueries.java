@@ -116,6 +116,7 @@ final class StandardQueries {
       List<Value> plain = from.columns.stream().filter(c -> c.type != Type.LOCUS).toList();
       List<Value> keys = Stream.generate(() -> pick(plain)).limit(random.nextInt(3)).toList();
       visible = both(keys, PLAIN.stream().map(type -> aggregate(type, from.columns)).toList());
+      visible = both(visible, outer.isEmpty() ? List.of() : List.of(pick(outer)));
       if (!keys.isEmpty()) {
         String list = keys.stream().map(Value::sql).collect(joining(", "));
         rest += pick(" GROUP BY %s", " GROUP BY %s", " GROUP BY ROLLUP(%s)").formatted(list);

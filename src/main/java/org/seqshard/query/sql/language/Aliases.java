@@ -62,9 +62,23 @@ final class Aliases extends SqlShuttle {
     if (call.isA(SqlKind.QUERY)) {
       return call;
     }
+    if (call.getKind() == SqlKind.OVER && validator.isAggregate(select)) {
+      // Over groups, the only columns are the keys.
+      var overGroups = new Aliases(validator, select, true);
+      SqlCall function = call.operand(0);
+      return call.getOperator()
+          .createCall(
+              call.getParserPosition(),
+              overGroups.inOperands(function),
+              call.operand(1).accept(overGroups));
+    }
     return call.getKind() == SqlKind.OVER || Operators.isAggregate(call) || isKey(call)
         ? asColumns(call)
         : super.visit(call);
+  }
+
+  private @Nullable SqlNode inOperands(SqlCall call) {
+    return super.visit(call);
   }
 
   private boolean isKey(SqlNode expression) {

@@ -104,9 +104,10 @@ final class Converter extends SqlToRelConverter {
     if (top || !(query instanceof SqlSelect select)) {
       return root;
     }
-    // The SELECT that Calcite puts around a UNION with a LIMIT has no position of its own.
+    // The SELECT that Calcite puts around a UNION with ORDER BY or LIMIT has no position of its
+    // own.
     List<SqlParserPos> position =
-        Stream.of(select, select.getOffset(), select.getFetch())
+        Stream.of(select, select.getOrderList(), select.getOffset(), select.getFetch())
             .filter(Objects::nonNull)
             .map(SqlNode::getParserPosition)
             .toList();
@@ -273,6 +274,9 @@ final class Converter extends SqlToRelConverter {
     }
     if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
       return Converter::cast;
+    }
+    if (call.getOperator().equals(OuterColumns.OUTER_COLUMN)) {
+      return (context, wrapper) -> context.convertExpression(wrapper.operand(0));
     }
     if (call.getOperator().equals(Functions.KEPT_TOTAL)) {
       return (context, _) -> context.getRexBuilder().makeLiteral(true);

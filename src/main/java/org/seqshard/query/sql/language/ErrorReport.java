@@ -72,10 +72,6 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
     if (message.endsWith("is ambiguous")) {
       message += ". Put its table's name and a dot before it";
     }
-    if (message.startsWith("Aggregate expression is illegal in WHERE")) {
-      message +=
-          ". Test it in HAVING or, if it is an outer query's, put its table's name before each column";
-    }
     Matcher unknown = UNKNOWN.matcher(message);
     return error(
         offset(e.getPosLine(), e.getPosColumn()),

@@ -11,6 +11,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.DelegatingScope;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Turns {@code pam = 'NGG'} into a call on a search's sequence, unless it tests a real column. */
@@ -30,6 +31,12 @@ final class Pams extends SqlShuttle {
     SqlNode where = select.getWhere();
     if (where != null) {
       select.setWhere(where.accept(new Pams(validator, validator.getWhereScope(select))));
+    }
+    SqlNode having = select.getHaving();
+    if (having != null
+        && select.getSelectList().stream()
+            .noneMatch(item -> PAMS.containsKey(SqlValidatorUtil.alias(item, 0)))) {
+      select.setHaving(having.accept(new Pams(validator, validator.getWhereScope(select))));
     }
     inJoins(validator, select.getFrom());
   }

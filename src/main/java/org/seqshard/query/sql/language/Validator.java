@@ -27,6 +27,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.AggregatingScope;
@@ -133,8 +134,9 @@ final class Validator extends SqlValidatorImpl {
   protected void validateSelect(SqlSelect select, RelDataType target) {
     SharedColumns.qualify(this, select);
     Pams.resolve(this, select);
-    super.validateSelect(select, target);
+    OuterColumns.wrap(this, select);
     checkOwnAggregates(select);
+    super.validateSelect(select, target);
     if (select.getGroup() != null) {
       select.getGroup().forEach(Validator::checkRollup);
     }
@@ -169,6 +171,10 @@ final class Validator extends SqlValidatorImpl {
     try {
       return scope.fullyQualify(name).identifier;
     } catch (CalciteContextException e) {
+      // Looking a name up validates its tables, and a mistake in those is reported only once.
+      if (!name.getParserPosition().overlaps(new SqlParserPos(e.getPosLine(), e.getPosColumn()))) {
+        throw e;
+      }
       return null;
     }
   }
@@ -213,6 +219,10 @@ final class Validator extends SqlValidatorImpl {
       select.setQualify(Aliases.spareColumns(this, select, qualify));
     }
     super.validateQualifyClause(select);
+    if (qualify != null && getSelectScope(select) instanceof AggregatingScope groups) {
+      // Calcite would read the column that the groups have in the same place.
+      groups.checkAggregateExpr(Objects.requireNonNull(select.getQualify()), true);
+    }
   }
 
   /**
@@ -251,6 +261,7 @@ final class Validator extends SqlValidatorImpl {
     List<SqlNode> parts =
         Stream.of(
                 select.getSelectList(),
+                select.getWhere(),
                 select.getHaving(),
                 select.getOrderList(),
                 select.getQualify())
@@ -270,9 +281,8 @@ final class Validator extends SqlValidatorImpl {
               : List.of();
       if (!columns.isEmpty()
           && columns.stream()
-              .allMatch(
-                  column ->
-                      column.names.size() == 2 && !scopeOfTable(scope, column).equals(scope))) {
+              .map(name -> column(scope, name))
+              .allMatch(column -> column != null && !scopeOfTable(scope, column).equals(scope))) {
         throw OuterTotals.misplaced(call);
       }
     }
@@ -349,7 +359,8 @@ final class Validator extends SqlValidatorImpl {
     return call.isA(TAKING_A_LOCUS)
         || call.isA(COMPARISONS)
         || call.getOperator() instanceof Function
-        || call.getOperator().equals(Functions.COVERED_BASES);
+        || Set.of(Functions.COVERED_BASES, Functions.OUTER_TOTAL, OuterColumns.OUTER_COLUMN)
+            .contains(call.getOperator());
   }
 
   private void checkComparable(SqlValidatorScope scope, SqlCall call) {

@@ -15,8 +15,8 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.query.sql.scan.Rewrite;
 
 /**
- * Adds to a join's condition what an OR that spans both sides says about each side alone, such as
- * its motifs. Calcite's own rule would copy conditions that are not {@link Harmless}.
+ * Filters each side of a join by what an OR that spans both says about it alone, such as its
+ * motifs. Calcite's own rule would copy conditions that are not {@link Harmless}.
  */
 record ImplyFromOr() implements Rewrite {
   @Override
@@ -25,22 +25,31 @@ record ImplyFromOr() implements Rewrite {
       return operator;
     }
     JoinRelType type = join.getJoinType();
-    RelNode left = join.getLeft();
-    RelNode right = join.getRight();
     List<RexNode> ors =
         RelOptUtil.conjunctions(join.getCondition()).stream()
             .filter(part -> part.isA(SqlKind.OR))
             .toList();
+    return narrowed(join, type.canPushLeftFromWithin(), type.canPushRightFromWithin(), ors);
+  }
+
+  private static RelNode narrowed(
+      Join join, boolean left, boolean right, List<RexNode> conditions) {
     return join.copy(
         join.getTraitSet(),
         List.of(
-            type.canPushLeftFromWithin() ? narrowed(left, 0, ors) : left,
-            type.canPushRightFromWithin() ? narrowed(right, Rels.width(left), ors) : right));
+            left ? narrowed(join.getLeft(), 0, conditions) : join.getLeft(),
+            right
+                ? narrowed(join.getRight(), Rels.width(join.getLeft()), conditions)
+                : join.getRight()));
   }
 
   private static RelNode narrowed(RelNode side, int firstColumn, List<RexNode> conditions) {
-    return Rels.filter(
-        side, conditions.stream().map(or -> implied(side, firstColumn, or)).toList());
+    List<RexNode> own = conditions.stream().map(or -> implied(side, firstColumn, or)).toList();
+    RelNode rows =
+        side instanceof Join join && join.getJoinType() == JoinRelType.INNER && !own.isEmpty()
+            ? narrowed(join, true, true, own)
+            : side;
+    return Rels.filter(rows, own);
   }
 
   private static RexNode implied(RelNode side, int firstColumn, RexNode condition) {

@@ -68,6 +68,10 @@ public final class Metadata extends RelMetadataQuery {
   }
 
   private static List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
-    return conditions.stream().filter(condition -> Harmless.on(side, condition)).toList();
+    // They come with the types of the other side's columns, which may not allow NULL.
+    return RexUtil.fixUp(
+        Rels.rex(side),
+        conditions.stream().filter(condition -> Harmless.on(side, condition)).toList(),
+        RelOptUtil.getFieldTypeList(side.getRowType()));
   }
 }

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.apache.calcite.linq4j.Ord;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.Filter;
@@ -34,7 +36,7 @@ public final class ReadOnce {
     Set<Integer> choosing = new HashSet<>();
     Rewrite survey =
         operator -> {
-          if (operator instanceof OnceRel once && hasOwnChoice(once.getInput())) {
+          if (operator instanceof OnceRel once && hasOwn(once.getInput(), OpenChoices::chooses)) {
             choosing.add(once.number());
           }
           return operator;
@@ -51,7 +53,7 @@ public final class ReadOnce {
           if (!counts.isReadAgain(once.number())) {
             return once.getInput();
           }
-          return readsOuterRow(once) ? settled(once.getInput()) : once;
+          return isStored(once) ? once : settled(once.getInput());
         };
     return settle.everywhere(marked);
   }
@@ -85,15 +87,22 @@ public final class ReadOnce {
     return drop.everywhere(query);
   }
 
-  private static boolean hasOwnChoice(RelNode operator) {
+  private static boolean hasOwn(RelNode operator, Predicate<RelNode> test) {
     return !(operator instanceof OnceRel)
-        && (OpenChoices.chooses(operator)
-            || operator.getInputs().stream().anyMatch(ReadOnce::hasOwnChoice));
+        && (test.test(operator)
+            || operator.getInputs().stream().anyMatch(input -> hasOwn(input, test)));
   }
 
   /**
-   * Rows that differ from one outer row to the next cannot be stored, so they lose their choice.
+   * Rows that differ from one outer row to the next cannot be stored, and groups must stay open to
+   * the motifs that their readers name. Those lose their choice instead.
    */
+  private static boolean isStored(OnceRel once) {
+    return !readsOuterRow(once)
+        && hasOwn(
+            once.getInput(), part -> !(part instanceof Aggregate) && OpenChoices.chooses(part));
+  }
+
   private static RelNode settled(RelNode operator) {
     return operator instanceof OnceRel
         ? operator
@@ -122,7 +131,7 @@ public final class ReadOnce {
    */
   private void count(RelNode operator, int times, boolean perRow) {
     if (operator instanceof OnceRel once) {
-      boolean stored = !readsOuterRow(once);
+      boolean stored = isStored(once);
       boolean first = !readings.containsKey(once.number());
       readings.merge(once.number(), stored && perRow ? 2 : times, Math::addExact);
       if (stored) {

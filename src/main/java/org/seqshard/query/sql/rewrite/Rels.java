@@ -46,7 +46,9 @@ public final class Rels {
   }
 
   public static RelNode filter(RelNode input, List<RexNode> conjuncts) {
-    RexNode condition = RexUtil.composeConjunction(rex(input), conjuncts);
+    RexNode condition =
+        RexUtil.removeNullabilityCast(
+            rex(input).getTypeFactory(), RexUtil.composeConjunction(rex(input), conjuncts));
     return condition.isAlwaysTrue() ? input : LogicalFilter.create(input, condition);
   }
 

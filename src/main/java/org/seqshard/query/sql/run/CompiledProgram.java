@@ -32,7 +32,11 @@ final class CompiledProgram implements Program {
 
   CompiledProgram(RelNode operators) {
     EnumerableRel plan = Compiler.toEnumerable(operators);
-    code = CompilerMemory.charging(() -> EnumerableInterpretable.toBindable(stashed, null, plan, EnumerableRel.Prefer.ARRAY));
+    code =
+        CompilerMemory.charging(
+            () ->
+                EnumerableInterpretable.toBindable(
+                    stashed, null, plan, EnumerableRel.Prefer.ARRAY));
     types =
         operators.getRowType().getFieldList().stream()
             .map(field -> Types.columnType(field.getType()).orElseThrow())

@@ -1,10 +1,22 @@
+package org.seqshard.query.sql.run;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.calcite.runtime.Hook;
+import org.seqshard.common.MemoryBudget;
+
 /**
  * Charges for compiling generated code. For each local variable, Janino copies a map of all those
  * in scope, so one long method can fill the heap before it is found to be too long.
  */
 final class CompilerMemory {
   private static final int ENTRY_BYTES = 40;
-  private static final Pattern DECLARATION = Pattern.compile(" *+(?!return |throw )[\\w.$\\[\\] ]+ [\\w$]+(;| = )");
+  private static final Pattern DECLARATION =
+      Pattern.compile(" *+(?!return |throw )[\\w.$\\[\\] ]+ [\\w$]+(;| = )");
 
   private CompilerMemory() {}
 

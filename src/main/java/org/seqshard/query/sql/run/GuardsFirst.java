@@ -39,7 +39,7 @@ final class GuardsFirst implements Rewrite {
         };
     if (operator instanceof Filter filter) {
       RexNode condition = allTrue(rex, inner.apply(RelOptUtil.conjunctions(filter.getCondition())));
-      return filter.copy(filter.getTraitSet(), filter.getInput(), condition);
+      return Rels.filter(filter.getInput(), List.of(condition));
     }
     if (operator instanceof Join join) {
       // The keys must stay plain, to be hashed.
