@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
@@ -233,6 +234,11 @@ public final class Node implements Closeable {
   /** Shuts the clients' port and breaks off their requests, so that they ask another node. */
   public void hangUp() {
     http.close();
+  }
+
+  /** Completes if the node can go on only as a new process. */
+  public CompletionStage<Void> restartNeeded() {
+    return catalog.restartNeeded();
   }
 
   public OwnDisk disk() {

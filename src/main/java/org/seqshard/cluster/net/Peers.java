@@ -19,21 +19,28 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One connection to each node that is called, made on first use. Thread-safe. */
 public class Peers implements Network, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int LOOKS_PER_LIMIT = 5;
   private static final Executor NAME_LOOK_UPS = Thread::startVirtualThread;
 
   private final Security security;
   private final Health health = new Health(this);
   private final OwnDisk ownDisk = new OwnDisk();
+  private final Introductions introductions = new Introductions();
   private final Map<String, Connection> connections = new ConcurrentHashMap<>();
 
   private final ScheduledFuture<?> watch;
 
   private record Connection(
-      ManagedChannel channel, AtomicLong triedNanos, AtomicInteger looksConnecting) {}
+      ManagedChannel channel,
+      IdleRace calls,
+      AtomicLong triedNanos,
+      AtomicInteger looksConnecting) {}
 
   public Peers(Security security) {
     this(security, Duration.ofNanos(Timing.HANDSHAKE));
@@ -43,23 +50,42 @@ public class Peers implements Network, AutoCloseable {
     this.security = security;
     long step = handshakeLimit.toNanos() / LOOKS_PER_LIMIT;
     this.watch =
-        NetworkThreads.GROUP.scheduleWithFixedDelay(
-            this::restartStalledHandshakes, step, step, NANOSECONDS);
+        NetworkThreads.GROUP.scheduleWithFixedDelay(this::lookAtAll, step, step, NANOSECONDS);
+  }
+
+  /** An exception would end the looks for good. */
+  private void lookAtAll() {
+    connections.forEach(
+        (node, connection) -> {
+          try {
+            restartIfStalled(connection);
+            wakeIfAwaited(connection);
+          } catch (RuntimeException e) {
+            LOG.warn("Cannot revive the connection to {}", node, e);
+          }
+        });
   }
 
   /**
    * gRPC waits for a server's first frame with no time limit and sends nothing meanwhile. If that
    * server loses power just then, no reset ever comes, and every call to it waits for ever.
    */
-  private void restartStalledHandshakes() {
-    for (Connection connection : connections.values()) {
-      if (connection.channel().getState(false) != ConnectivityState.CONNECTING) {
-        connection.looksConnecting().set(0);
-      } else if (connection.looksConnecting().incrementAndGet() > LOOKS_PER_LIMIT) {
-        connection.looksConnecting().set(0);
-        connection.channel().enterIdle();
-      }
+  private static void restartIfStalled(Connection connection) {
+    if (connection.channel().getState(false) != ConnectivityState.CONNECTING) {
+      connection.looksConnecting().set(0);
+    } else if (connection.looksConnecting().incrementAndGet() > LOOKS_PER_LIMIT) {
+      connection.looksConnecting().set(0);
+      connection.channel().enterIdle();
     }
+  }
+
+  /** gRPC can queue a call just as its channel is sent idle, and then wait for the next call. */
+  private static void wakeIfAwaited(Connection connection) {
+    var _ = connection.channel().getState(connection.calls().isAnyUnanswered());
+  }
+
+  public Introductions introductions() {
+    return introductions;
   }
 
   public OwnDisk ownDisk() {
@@ -116,6 +142,7 @@ public class Peers implements Network, AutoCloseable {
 
   private Connection connect(String node) {
     var address = HostAndPort.fromString(node);
+    var calls = new IdleRace();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(
                 address.getHost(), address.getPort(), security.channelCredentials())
@@ -132,9 +159,9 @@ public class Peers implements Network, AutoCloseable {
             .keepAliveTimeout(Timing.KEEP_ALIVE_ANSWER, NANOSECONDS)
             .maxInboundMessageSize(RpcServer.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(RpcServer.MAX_METADATA_BYTES)
-            .intercept(new IdleRace(), new Protocol())
+            .intercept(calls, new Protocol(), introductions)
             .build();
-    return new Connection(channel, new AtomicLong(System.nanoTime()), new AtomicInteger());
+    return new Connection(channel, calls, new AtomicLong(System.nanoTime()), new AtomicInteger());
   }
 
   @Override

@@ -35,7 +35,7 @@ public final class SystemClock implements Clock {
 
   @Override
   public long rawNanos() {
-    return RawTime.nanos();
+    return RawTime.OF_MACHINE.nanos();
   }
 
   @Override

@@ -85,6 +85,9 @@ public record ClusterStatus(
     List<SampleRecord> samples = state.dataset().samples();
     int copies = state.settings().getMinCopies();
     List<String> problems = problems(nodes, ranges, copies, quorum);
+    state.voters().stream()
+        .filter(voter -> !state.nodes().containsKey(voter))
+        .forEach(voter -> problems.add("Voter " + voter + " has moved, and is not yet replaced."));
     if (state.awaitsMigration()) {
       problems.add("No query is answered until the files of an earlier release are rewritten.");
     }

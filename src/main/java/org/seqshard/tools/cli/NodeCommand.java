@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
+import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
@@ -110,6 +111,7 @@ final class NodeCommand implements Callable<Integer> {
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     HungDisk.watch(dir, node.disk(), node::hangUp);
+    var _ = node.restartNeeded().thenRun(() -> Runtime.getRuntime().halt(ExitCode.FAILED));
     node.join();
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());
@@ -143,14 +145,27 @@ final class NodeCommand implements Callable<Integer> {
     }
     Optional<Founding> founding = Optional.empty();
     if (create) {
-      founding =
-          Optional.of(
-              new Founding(
-                  settings.settings(),
-                  readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")))));
+      String token = readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")));
+      founding = Optional.of(new Founding(settings.settings(), token, !isFirstFounding(addresses)));
     }
     return new NodeSetup(
         dir, addresses, zone, cacheBytes(), readOrMake(secret), seeds, founding, recover);
+  }
+
+  /**
+   * An emptied folder cannot tell a first start from a leftover --create. A token file outside it
+   * outlasts it, as the flag does, so a mark beside that file can.
+   */
+  private boolean isFirstFounding(Addresses addresses) {
+    try {
+      if (tokenFile != null) {
+        String mark = tokenFile + ".founded-" + addresses.name().replace(':', '-');
+        Disk.sync(Files.createFile(Path.of(mark)).toAbsolutePath().resolveSibling("."));
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Nodes that others reach on loopback share one machine, which gains nothing by more copies. */

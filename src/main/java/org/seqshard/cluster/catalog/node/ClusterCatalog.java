@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.BindableService;
+import io.grpc.ServerInterceptors;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -19,6 +23,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.images.ImageShelf;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.voters.Regrouping;
@@ -52,7 +57,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final NodeRecord record;
   private final NodeFolder folder;
   private final Follower follower;
+  private final Optional<NodeConfig.Founding> founding;
+  private final Gate gate;
+  private final ImageShelf shelf;
   private final Discovery discovery;
+  private final Rivalry rivalry;
   private final Watch watch;
   private final Submitter submitter;
   private final Joiner joiner;
@@ -66,10 +75,15 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   /** The predicate says whether the node's disk has the file of this name. */
   public ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile) {
-    this(config, peers, hasFile, Timing.LOST);
+    this(config, peers, hasFile, Timing.LOST, InstantSource.system());
   }
 
-  ClusterCatalog(NodeConfig config, Peers peers, Predicate<String> hasFile, Duration lostAfter) {
+  ClusterCatalog(
+      NodeConfig config,
+      Peers peers,
+      Predicate<String> hasFile,
+      Duration lostAfter,
+      InstantSource date) {
     String name = config.name();
     folder = new NodeFolder(config.folder());
     folder.load().ifPresent(history::learn);
@@ -84,20 +98,36 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .setCacheBytes(config.cacheBytes())
             .build();
     follower = new Follower(name, history, peers, applier);
-    discovery = new Discovery(config, history, follower);
+    founding = config.founding();
+    gate = new Gate(record, history);
+    peers.introductions().useFrom(gate::self);
+    shelf = new ImageShelf(name);
+    discovery = new Discovery(config, history, follower, gate, peers);
     watch = new Watch(self(), history, follower, peers);
     submitter = new Submitter(name, history, follower, watch, peers, () -> closed);
     joiner = new Joiner(record, history, submitter, hasFile);
-    voter = new Voter(name, folder.seats(), peers, history);
-    regrouping = new Regrouping(name, voter, peers);
+    voter = new Voter(name, folder.seats(), peers, shelf, history);
+    regrouping = new Regrouping(name, voter, peers, discovery);
+    rivalry = new Rivalry(name, gate, history, follower, voter, folder);
     purged = new PurgedRecords(this, voter, folder);
     var voterChanges = new VoterChanges(this, peers, lostAfter);
-    keeper = new VoterDuties(name, history, voter, voterChanges, regrouping);
+    keeper = new VoterDuties(name, history, voter, voterChanges, regrouping, rivalry);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
     peerService =
         new PeerService(
-            history, follower, watch, peers, submitter, joins, voter, voterChanges, applier);
+            history,
+            follower,
+            watch,
+            peers,
+            shelf,
+            gate,
+            submitter,
+            joins,
+            voter,
+            voterChanges,
+            date,
+            applier);
   }
 
   /** The longest that a query of this cluster waits for a lease. */
@@ -111,7 +141,15 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   }
 
   public List<BindableService> services() {
-    return List.of(peerService, new VoterService(voter, voting));
+    return List.of(
+        () -> ServerInterceptors.intercept(peerService, gate),
+        () -> ServerInterceptors.intercept(new VoterService(voter, voting), gate),
+        shelf);
+  }
+
+  /** Completes if this run has gone on from a catalog that was not its cluster's, and must end. */
+  public CompletionStage<Void> restartNeeded() {
+    return rivalry.restartNeeded();
   }
 
   /**
@@ -119,8 +157,9 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
    * can bear a fault. Waits for as long as the catalog has no majority.
    */
   public void join() {
-    if (history.known().isEmpty() && voter.logged().isEmpty()) {
-      discovery.newCluster(record).ifPresent(regrouping::found);
+    if (founding.isPresent() && history.known().isEmpty() && voter.logged().isEmpty()) {
+      await("for its seeds", () -> discovery.hasHeardSeeds(founding.get()));
+      discovery.newCluster(founding.get(), record).ifPresent(regrouping::found);
     }
     chores.execute(() -> keeper.run(chores));
     await("to hear of its cluster", this::hasState);
@@ -129,6 +168,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     var _ = chores.scheduleWithFixedDelay(this::stayInTouch, 0, interval, MILLISECONDS);
     await("to join", () -> joiner.isIn(joiner.join()));
     keeper.goOnWithoutLostVoters(false);
+    discovery.noteJoined();
     peerService.startForecasts();
     history.onChange(watch.holds()::learn);
     history.onChange(watch::noteNewRuns);
@@ -186,6 +226,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
       folder.keep(state);
       if (watch.hearing().takeLost()) {
         discovery.askAround();
+        discovery.announce(state);
+      }
+      if (joined && voter.leads()) {
+        discovery.callFounder(state, this::isUp);
       }
       // A record of another boot is left alone: two processes must not take turns at one name.
       if (joined && !joiner.isIn(state) && !state.nodes().containsKey(record.getName())) {
@@ -208,6 +252,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public StateHold hold() {
+    gate.requireNoRival();
     if (!joined || closed) {
       throw new SeqshardException(
           ErrorCode.NO_QUORUM,

@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.images.Images;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.RpcErrors;
@@ -95,17 +97,33 @@ final class Follower {
       return Optional.empty();
     }
     long after = history.index();
-    var request =
-        ChangesRequest.newBuilder().setCluster(history.cluster()).setAfter(after).setWanted(wanted);
-    var stub =
-        CatalogPeerGrpc.newStub(network.channel(node))
-            .withDeadline(network.deadline(Timing.LONG_CALL.toNanos()));
+    var request = ChangesRequest.newBuilder().setAfter(after).setWanted(wanted);
     var ended =
-        Calls.<ChangesReply>ask(node, reply -> stub.changes(request.build(), reply))
+        ask(node, request.build())
             .thenAcceptAsync(changes -> learn(node, after, changes), applier)
             .exceptionally(failure -> failed(node, failure));
     lastFetches.put(node, new Fetch(after, network.clock().listened(), ended));
     return Optional.of(ended);
+  }
+
+  /** The node's state, whatever its cluster, unless it is too busy. This node does not learn it. */
+  CompletableFuture<Optional<CatalogState>> stateOf(String node) {
+    return ask(node, ChangesRequest.getDefaultInstance())
+        .thenApply(reply -> Optional.of(reply).filter(ChangesReply::hasImage))
+        .thenApplyAsync(reply -> reply.map(ChangesReply::getImage).map(CatalogState::of), applier);
+  }
+
+  private CompletableFuture<ChangesReply> ask(String node, ChangesRequest request) {
+    var stub =
+        CatalogPeerGrpc.newStub(network.channel(node))
+            .withDeadline(network.deadline(Timing.LONG_CALL.toNanos()));
+    return Calls.<ChangesReply>ask(node, reply -> stub.changes(request, reply))
+        .thenCompose(
+            reply ->
+                reply.hasImage()
+                    ? Images.whole(reply.getImage(), network)
+                        .thenApply(image -> reply.toBuilder().setImage(image).build())
+                    : CompletableFuture.completedFuture(reply));
   }
 
   private void learn(String node, long after, ChangesReply changes) {

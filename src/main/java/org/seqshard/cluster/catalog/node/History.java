@@ -63,17 +63,22 @@ final class History implements Committed {
   @Override
   public synchronized void learn(CatalogState newer) {
     if (newer.index() > index() && (state == null || newer.head().getCluster() == cluster())) {
-      state = newer;
-      commands.clear();
-      commandBytes = 0;
-      publish();
+      replace(newer);
     }
+  }
+
+  /** Even with an earlier state, which is safe only before this run has joined. */
+  synchronized void replace(CatalogState other) {
+    state = other;
+    commands.clear();
+    commandBytes = 0;
+    publish();
   }
 
   synchronized void learn(long after, ChangesReply changes) {
     if (changes.hasImage()) {
       learn(CatalogState.of(changes.getImage()));
-    } else if (after + changes.getCommandsCount() > index()) {
+    } else if (after <= index() && after + changes.getCommandsCount() > index()) {
       changes.getCommandsList().stream().skip(index() - after).forEach(this::apply);
     }
   }

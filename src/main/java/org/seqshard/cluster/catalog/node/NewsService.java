@@ -7,12 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.images.ImageShelf;
 import org.seqshard.cluster.catalog.lease.Timeline;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Timing;
-import org.seqshard.common.ErrorCode;
-import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.ChangesReply;
 import org.seqshard.wire.ChangesRequest;
@@ -32,16 +31,24 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
   private final Follower follower;
   private final Watch watch;
   private final Network network;
+  private final ImageShelf shelf;
   private final Executor threads;
   private final Timeline timeline;
   private final Attendance attendance;
   private volatile boolean caughtUp;
 
-  NewsService(History history, Follower follower, Watch watch, Network network, Executor threads) {
+  NewsService(
+      History history,
+      Follower follower,
+      Watch watch,
+      Network network,
+      ImageShelf shelf,
+      Executor threads) {
     this.history = history;
     this.follower = follower;
     this.watch = watch;
     this.network = network;
+    this.shelf = shelf;
     this.threads = threads;
     this.timeline = new Timeline(network.clock()::rawNanos);
     this.attendance = new Attendance(network.clock()::rawNanos);
@@ -91,7 +98,6 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
    * will soon hear the same from a node that they are already connected to.
    */
   private void greet(GlanceRequest request) {
-    requireCluster(request.getCluster());
     if (request.getEpoch() > history.known().map(CatalogState::epoch).orElse(0L)) {
       if (watch.holds().isReady()) {
         watch.hurry();
@@ -118,23 +124,19 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
   }
 
   private ChangesReply changes(ChangesRequest request, CompletableFuture<?> ended) {
-    requireCluster(request.getCluster());
     ChangesReply changes = history.since(request.getAfter());
-    long bytes = changes.getSerializedSize();
-    if (bytes > SMALL_REPLY_BYTES && sendingBytes.get() > MAX_SENDING_BYTES) {
+    if (changes.getSerializedSize() > SMALL_REPLY_BYTES
+        && sendingBytes.get() + shelf.sendingBytes() > MAX_SENDING_BYTES) {
       List<String> nodes = List.copyOf(history.current().nodes().keySet());
       String other = nodes.get(network.random().nextInt(nodes.size()));
       return ChangesReply.newBuilder().setElsewhere(other).build();
     }
+    if (changes.hasImage()) {
+      changes = changes.toBuilder().setImage(shelf.abridge(changes.getImage())).build();
+    }
+    long bytes = changes.getSerializedSize();
     sendingBytes.addAndGet(bytes);
     var _ = ended.thenRun(() -> sendingBytes.addAndGet(-bytes));
     return changes;
-  }
-
-  void requireCluster(long cluster) {
-    if (cluster != 0 && history.cluster() != 0 && cluster != history.cluster()) {
-      throw new SeqshardException(
-          ErrorCode.CONFLICT, "The two nodes' folders belong to different clusters.");
-    }
   }
 }

@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The catalog's files on one node, in a folder that only its owner can enter. Not thread-safe.
+ * The catalog's files on one node, in a folder that only its owner can enter. Thread-safe.
  *
  * <pre>
  * identity  a random number, as an Int64Value in a CheckedFile
@@ -32,6 +32,7 @@ final class NodeFolder {
   private final Path folder;
   private final long identity;
   private volatile long savedVersion;
+  private boolean sealed;
   private long savedIndex;
   private long savedEpoch;
   private long savedNanos = System.nanoTime();
@@ -87,10 +88,17 @@ final class NodeFolder {
     return savedVersion;
   }
 
+  /** Saves the state, and no other after it. */
+  synchronized void keepForNextRun(CatalogState state) {
+    savedEpoch = 0;
+    keep(state);
+    sealed = true;
+  }
+
   /** Saves a new epoch at once, and other changes now and then. A full disk stops no query. */
-  void keep(CatalogState state) {
+  synchronized void keep(CatalogState state) {
     boolean overdue = System.nanoTime() - savedNanos > LAYOUT_LAG.toNanos();
-    if (state.epoch() > savedEpoch || (overdue && state.index() > savedIndex)) {
+    if (!sealed && (state.epoch() != savedEpoch || (overdue && state.index() != savedIndex))) {
       savedEpoch = state.epoch();
       savedNanos = System.nanoTime();
       try {

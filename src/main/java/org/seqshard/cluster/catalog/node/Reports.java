@@ -1,5 +1,7 @@
 package org.seqshard.cluster.catalog.node;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.lease.Moment;
 import org.seqshard.wire.Absentees;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.RelayReply.Hearsay;
 
@@ -31,6 +34,10 @@ final class Reports {
           .setMostAgoNanos(now - spoken.earliestNanos())
           .setLeastAgoNanos(now - spoken.latestNanos())
           .build();
+    }
+
+    long dateMillis(long now) {
+      return reply.getDateMillis() + NANOSECONDS.toMillis(now - spoken.latestNanos());
     }
 
     /** Undoes {@link #abridge}. */
@@ -73,6 +80,25 @@ final class Reports {
             .filter(report -> state.voters().contains(report.voter()))
             .toList();
     return counted.size() > state.voters().size() / 2 ? counted : List.of();
+  }
+
+  /**
+   * Dates the command by the voters' clocks, of which a minority may be wrong. Until a majority has
+   * been heard, the command is dated so that it ends no version by age.
+   */
+  void date(Command.Builder command, CatalogState state, long now) {
+    long[] dates =
+        byVoter.values().stream()
+            .filter(report -> state.voters().contains(report.voter()))
+            .mapToLong(report -> report.dateMillis(now))
+            .sorted()
+            .toArray();
+    int majority = state.voters().size() / 2 + 1;
+    if (dates.length >= majority) {
+      command.setTimeMillis(dates[majority - 1]).setEarliestMillis(dates[dates.length - majority]);
+    } else {
+      command.setTimeMillis(System.currentTimeMillis()).setEarliestMillis(1);
+    }
   }
 
   private Stream<Report> since(long nanos) {

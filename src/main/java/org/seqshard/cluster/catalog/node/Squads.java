@@ -1,24 +1,26 @@
 package org.seqshard.cluster.catalog.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.wire.NodeRecord;
 
 /**
- * A large cluster is cut into squads by seniority, so that joins move nobody. The first two members
- * of each that are up and do not vote call the voters, and relay for the rest. Nodes need not agree
- * on this, since any node can relay. Not thread-safe.
+ * A large cluster is cut into squads by seniority, so that joins move nobody. Two members of each
+ * that are up and do not vote call the voters, and relay for the rest: the first, and the next of
+ * another zone if there is one. Nodes need not agree on this, since any node can relay. Not
+ * thread-safe.
  */
 final class Squads {
   /** At 1,000 nodes a voter then has 69 callers and a relay 30. */
   private static final int MEMBERS = 32;
-
-  private static final int RELAYS = 2;
 
   private final String name;
   private Map<String, NodeRecord> nodes = Map.of();
@@ -48,7 +50,19 @@ final class Squads {
 
   private static Stream<String> relays(
       List<String> squad, CatalogState state, Predicate<String> isUp) {
-    return squad.stream().filter(node -> !state.voters().contains(node)).filter(isUp).limit(RELAYS);
+    List<String> able =
+        squad.stream().filter(node -> !state.voters().contains(node)).filter(isUp).toList();
+    if (able.size() <= 2) {
+      return able.stream();
+    }
+    String zone = zone(able.getFirst(), state);
+    Optional<String> elsewhere =
+        able.stream().filter(node -> !zone(node, state).equals(zone)).findFirst();
+    return Stream.of(able.getFirst(), elsewhere.orElse(able.get(1)));
+  }
+
+  private static String zone(String node, CatalogState state) {
+    return requireNonNull(state.nodes().get(node)).getZone();
   }
 
   @SuppressWarnings("ReferenceEquality") // States share the map until a node joins or leaves.

@@ -104,7 +104,8 @@ final class Submitter {
 
   /** Every try carries the same id. Throws if no try was answered. */
   Receipt send(Command.Builder draft) {
-    Command command = draft.setId(Ids.draw()).setTimeMillis(System.currentTimeMillis()).build();
+    watch.hearing().reports().date(draft, history.current(), peers.clock().rawNanos());
+    Command command = draft.setId(Ids.draw()).build();
     long transferMillis = command.getSerializedSize() / SLOWEST_BYTES_PER_MILLI;
     var backoff = new Backoff();
     while (true) {
@@ -169,7 +170,7 @@ final class Submitter {
    * After a load every node may have a command, and the leader would make a handshake with each.
    */
   private CompletableFuture<Receipt> askRelay(String relay, Command command, Duration timeout) {
-    var request = ForwardRequest.newBuilder().setCluster(history.cluster()).setCommand(command);
+    var request = ForwardRequest.newBuilder().setCommand(command);
     var stub = CatalogPeerGrpc.newStub(peers.channel(relay)).withDeadlineAfter(timeout);
     return Calls.ask(relay, reply -> stub.forward(request.build(), reply));
   }
@@ -194,7 +195,7 @@ final class Submitter {
     CatalogState state = history.current();
     boolean member = state.nodes().containsKey(join.getNode().getName());
     List<String> helpers = member ? watch.relays(state) : follower.lastSource().stream().toList();
-    var request = JoinRequest.newBuilder().setCluster(history.cluster()).setJoin(join).build();
+    var request = JoinRequest.newBuilder().setJoin(join).build();
     for (String helper : helpers) {
       var stub = CatalogPeerGrpc.newStub(peers.channel(helper)).withDeadlineAfter(Timing.LOST);
       try {

@@ -26,6 +26,7 @@ final class VoterDuties {
   private final Voter voter;
   private final VoterChanges voterChanges;
   private final Regrouping regrouping;
+  private final Rivalry rivalry;
   private volatile boolean withoutLostVoters;
   private String lastFailure = "";
 
@@ -34,12 +35,14 @@ final class VoterDuties {
       Committed committed,
       Voter voter,
       VoterChanges voterChanges,
-      Regrouping regrouping) {
+      Regrouping regrouping,
+      Rivalry rivalry) {
     this.name = name;
     this.committed = committed;
     this.voter = voter;
     this.voterChanges = voterChanges;
     this.regrouping = regrouping;
+    this.rivalry = rivalry;
   }
 
   void goOnWithoutLostVoters(boolean allowed) {
@@ -59,8 +62,10 @@ final class VoterDuties {
 
   private void tryStep() {
     try {
-      // A log's last entries may not be committed, so it serves only to find the other voters.
-      committed.known().or(voter::logged).ifPresent(this::step);
+      if (rivalry.settle()) {
+        // A log's last entries may not be committed, so it serves only to find the other voters.
+        committed.known().or(voter::logged).ifPresent(this::step);
+      }
       lastFailure = "";
     } catch (RuntimeException e) {
       String failure = Throwables.getRootCause(e).toString();

@@ -184,7 +184,6 @@ final class Watch {
     var own =
         Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(holds.oldestIndex());
     return GlanceRequest.newBuilder()
-        .setCluster(state.head().getCluster())
         .setCaller(self.getNode())
         .setIndex(state.index())
         .setEpoch(state.epoch())

@@ -24,7 +24,7 @@ final class Ledger {
 
   private final SequencedMap<Long, Receipt> receipts = new LinkedHashMap<>();
   private final Rules rules;
-  private CatalogState state;
+  private volatile CatalogState state;
 
   /** For a running group, whose commands are new whatever wrote the image. */
   Ledger(LedgerImage image) {

@@ -25,6 +25,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.Disk;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.LedgerImage;
@@ -153,6 +154,10 @@ final class LedgerMachine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     logFailure = cause;
+  }
+
+  Optional<CatalogState> state() {
+    return Optional.ofNullable(ledger).map(Ledger::state);
   }
 
   Optional<Throwable> logFailure() {

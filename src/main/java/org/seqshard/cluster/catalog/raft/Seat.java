@@ -1,10 +1,14 @@
 package org.seqshard.cluster.catalog.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +22,12 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -110,6 +116,11 @@ public final class Seat implements AutoCloseable {
     return machine.logFailure();
   }
 
+  /** Empty until a seat that began empty has been sent a snapshot. */
+  public Optional<CatalogState> state() {
+    return machine.state();
+  }
+
   public boolean leads() {
     return division.getInfo().isLeaderReady();
   }
@@ -173,6 +184,33 @@ public final class Seat implements AutoCloseable {
         new SetConfigurationRequest(
             client, server.getId(), groupId, CallId.getAndIncrement(), peers(seats));
     return ask(() -> server.setConfigurationAsync(request));
+  }
+
+  /** How far a leader's log is on its own disk, and on those of the other members, by seat id. */
+  public record Synced(long own, Map<String, Long> byFollower) {}
+
+  public Synced synced() {
+    // Both are in the order of Ratis's appenders. The second is null unless the seat leads.
+    var ids = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+    long[] indexes = requireNonNullElse(division.getInfo().getFollowerMatchIndices(), new long[0]);
+    Map<String, Long> followers = new HashMap<>();
+    for (int i = 0; i < Math.min(ids.size(), indexes.length); i++) {
+      followers.put(ids.get(i).getId().getId().toStringUtf8(), indexes[i]);
+    }
+    return new Synced(division.getRaftLog().getFlushIndex(), followers);
+  }
+
+  /** Asks the seat with this id to stand for election at once. */
+  public CompletableFuture<?> handOver(String seat) {
+    var request =
+        new TransferLeadershipRequest(
+            client,
+            server.getId(),
+            groupId,
+            CallId.getAndIncrement(),
+            RaftPeerId.valueOf(seat),
+            RatisSettings.LONGEST_ELECTION_TIMEOUT.toMillis());
+    return ask(() -> server.transferLeadershipAsync(request));
   }
 
   /** Takes a snapshot, which replaces the last one and every segment that has ended. */

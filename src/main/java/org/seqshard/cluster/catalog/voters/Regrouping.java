@@ -1,20 +1,26 @@
 package org.seqshard.cluster.catalog.voters;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
+import org.seqshard.cluster.catalog.images.Images;
 import org.seqshard.cluster.catalog.raft.SeatFolders;
+import org.seqshard.cluster.catalog.voters.Witnesses.Testimony;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
+import org.seqshard.wire.CatalogHead;
+import org.seqshard.wire.CatalogImage;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.LedgerImage;
 import org.seqshard.wire.NewGroup;
@@ -28,7 +34,8 @@ import org.slf4j.LoggerFactory;
  * Forms a new Raft group when the old one has lost its majority, as after a restart of everything.
  * It needs all voters: a majority might be one that lags and one whose disk was rolled back. Each
  * is frozen first, so the old group can commit nothing more, and the best log has all that it did
- * commit. Runs on one thread.
+ * commit. Who the voters are is taken from no one disk either: see {@link Witnesses}. Runs on one
+ * thread.
  */
 public final class Regrouping {
   private static final Logger LOG = LoggerFactory.getLogger(Regrouping.class);
@@ -47,15 +54,25 @@ public final class Regrouping {
   private final String name;
   private final Voter voter;
   private final Peers peers;
+  private final Witnesses witnesses;
+  private final Supplier<List<String>> departed;
   private long hopefulNanos = System.nanoTime();
   private long regroupedNanos = hopefulNanos;
   private int doublings;
   private Set<String> awaited = Set.of();
 
-  public Regrouping(String name, Voter voter, Peers peers) {
+  public Regrouping(String name, Voter voter, Peers peers, Witnesses witnesses) {
     this.name = name;
     this.voter = voter;
     this.peers = peers;
+    this.witnesses = witnesses;
+    this.departed =
+        Suppliers.memoize(
+            () ->
+                voter
+                    .logged()
+                    .<List<String>>map(log -> log.head().getFormerNodesList())
+                    .orElse(List.of()));
   }
 
   /** Starts the first group of a new cluster. */
@@ -97,11 +114,35 @@ public final class Regrouping {
     boolean hopeless = unseated || (stuck && withoutLost) || isSeatedButStuck();
     if (hopeless && (withoutLost || voters.getFirst().equals(name))) {
       long seen = standings.values().stream().mapToLong(Standing::getGeneration).max().orElse(0);
-      regroup(known, Math.max(seen + 1, System.currentTimeMillis()), withoutLost);
+      Optional<Testimony> testimony = witnesses.ask(known, withoutLost).map(this::withoutDeparted);
+      if (testimony.isEmpty() || (!(stuck && withoutLost) && mustAwait(testimony.get()))) {
+        return;
+      }
+      regroup(known, Math.max(seen + 1, System.currentTimeMillis()), testimony.get(), withoutLost);
       hopefulNanos = System.nanoTime();
       regroupedNanos = hopefulNanos;
       doublings = unseated ? 0 : Math.min(doublings + 1, MAX_DOUBLINGS);
     }
+  }
+
+  /** The log may have departures that the saved state lacks. */
+  private Testimony withoutDeparted(Testimony testimony) {
+    Set<String> silent = new TreeSet<>(testimony.awaited());
+    silent.removeIf(node -> departed.get().contains(node));
+    return new Testimony(silent, testimony.voters());
+  }
+
+  private boolean mustAwait(Testimony testimony) {
+    Set<String> silent = testimony.awaited();
+    if (!silent.isEmpty() && !silent.equals(awaited)) {
+      awaited = silent;
+      LOG.warn(
+          "This node cannot tell whether its folder is a copy from before {} joined, and waits for"
+              + " them. Start them, even with empty folders. Take those that are gone for good out of"
+              + " --join, or start this node with --recover.",
+          silent);
+    }
+    return !silent.isEmpty();
   }
 
   private boolean isSeatedButStuck() {
@@ -110,16 +151,17 @@ public final class Regrouping {
     return now - hopefulNanos > (SEATED_STUCK_AFTER.toNanos() << doublings);
   }
 
-  private void regroup(CatalogState known, long generation, boolean withoutLost) {
+  private void regroup(
+      CatalogState known, long generation, Testimony testimony, boolean withoutLost) {
     var group = request(known, generation);
+    Duration patience = Images.patience(known.toImage());
     Map<String, Remains> frozen = new TreeMap<>();
-    Set<String> asked = new TreeSet<>();
-    Set<String> next = new TreeSet<>(known.voters());
+    Set<String> asked = new TreeSet<>(known.voters());
+    Set<String> next = new TreeSet<>(withoutLost ? testimony.voters() : asked);
     next.add(name);
     LedgerImage best;
     do {
-      Duration timeout = withoutLost ? STUCK_AFTER : Timing.LONG_CALL;
-      frozen.putAll(Poll.of(peers, next, timeout, (stub, reply) -> stub.freeze(group, reply)));
+      frozen.putAll(Poll.of(peers, next, patience, (stub, reply) -> stub.freeze(group, reply)));
       asked.addAll(next);
       if (!frozen.containsKey(name) || (!withoutLost && frozen.size() < asked.size())) {
         return;
@@ -130,10 +172,8 @@ public final class Regrouping {
       next.removeAll(asked);
     } while (!next.isEmpty());
 
-    if (!frozen.keySet().containsAll(voters(best))) {
-      LOG.warn("Going on with only {} of the voters {}.", frozen.keySet(), voters(best));
-      var head = Recovery.withVoters(best.getCatalog().getHead(), frozen.keySet());
-      best = best.toBuilder().setCatalog(best.getCatalog().toBuilder().setHead(head)).build();
+    if (!frozen.keySet().containsAll(voters(best)) || !testimony.awaited().isEmpty()) {
+      best = recovered(best, frozen, testimony);
     }
     frozen.keySet().retainAll(voters(best));
     List<SeatRecord> seats = frozen.values().stream().map(Remains::getSeat).toList();
@@ -141,20 +181,63 @@ public final class Regrouping {
         NewGroup.newBuilder().setGeneration(generation).addAllSeats(seats).setLedger(best).build();
     Map<String, SeatRecord> taken =
         Poll.of(
-            peers, frozen.keySet(), Timing.LONG_CALL, (stub, reply) -> stub.regroup(formed, reply));
+            peers,
+            frozen.keySet(),
+            Images.patience(best.getCatalog()),
+            (stub, reply) -> stub.regroup(formed, reply));
     LOG.info(
         "The catalog resumes at version {} with voters {}.",
         best.getCatalog().getHead().getVersion(),
         taken.keySet());
   }
 
-  /** A state that some node knows to be committed beats every log that falls short of it. */
-  private static LedgerImage best(Collection<Remains> frozen) {
-    List<LedgerImage> ledgers = new ArrayList<>();
-    ledgers.add(Collections.max(frozen, SeatFolders.MORE_COMPLETE).getLedger());
-    frozen.forEach(r -> ledgers.add(LedgerImage.newBuilder().setCatalog(r.getKnown()).build()));
-    return Collections.max(
-        ledgers, Comparator.comparingLong(ledger -> ledger.getCatalog().getHead().getIndex()));
+  private static LedgerImage recovered(
+      LedgerImage best, Map<String, Remains> frozen, Testimony testimony) {
+    List<String> voters = voters(best);
+    LOG.warn("Going on with only {} of the voters {}.", frozen.keySet(), voters);
+    CatalogHead head = Recovery.withVoters(best.getCatalog().getHead(), frozen.keySet());
+    long logs =
+        Maps.filterValues(frozen, Remains::hasLedger).keySet().stream()
+            .filter(node -> voters.contains(node) || testimony.voters().contains(node))
+            .count();
+    if (voters.size() - logs > voters.size() / 2 || !testimony.awaited().isEmpty()) {
+      long newest = head.getVersion();
+      head = Recovery.pastLostVersions(head, System.currentTimeMillis());
+      LOG.warn(
+          "The lost voters may have made versions after {}. Those are lost, and so that no number is"
+              + " used twice, the same samples go on as version {}.",
+          newest,
+          head.getVersion());
+    }
+    return best.toBuilder().setCatalog(best.getCatalog().toBuilder().setHead(head)).build();
+  }
+
+  /** The most complete of the logs that lead to all that is known to be committed, or else that. */
+  static LedgerImage best(Collection<Remains> frozen) {
+    CatalogImage known =
+        frozen.stream()
+            .map(Remains::getKnown)
+            .max(Comparator.comparingLong(image -> image.getHead().getIndex()))
+            .orElseThrow();
+    return frozen.stream()
+        .filter(
+            remains ->
+                remains.hasLedger()
+                    && mayFollow(remains.getLedger().getCatalog().getHead(), known.getHead()))
+        .max(SeatFolders.MORE_COMPLETE)
+        .map(Remains::getLedger)
+        .orElse(LedgerImage.newBuilder().setCatalog(known).build());
+  }
+
+  /** A deposed leader's log can be the longer one, and yet lack a version or have another. */
+  private static boolean mayFollow(CatalogHead log, CatalogHead known) {
+    return log.getIndex() >= known.getIndex()
+        && log.getVersion() >= known.getVersion()
+        && log.getVersionsList().stream()
+            .filter(version -> version.getVersion() == known.getVersion())
+            .allMatch(
+                version ->
+                    known.getVersionsCount() == 0 || known.getVersionsList().contains(version));
   }
 
   private static List<String> voters(LedgerImage ledger) {

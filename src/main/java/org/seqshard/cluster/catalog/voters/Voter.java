@@ -6,9 +6,12 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.images.ImageShelf;
+import org.seqshard.cluster.catalog.images.Images;
 import org.seqshard.cluster.catalog.raft.Committed;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.catalog.raft.SeatFolders;
+import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -41,18 +44,21 @@ public final class Voter implements AutoCloseable {
   private final String name;
   private final SeatFolders folders;
   private final Peers peers;
+  private final ImageShelf shelf;
   private final Committed committed;
   private volatile @Nullable Seat seat;
   private @Nullable SeatRecord promisedSeat;
   private long promisedGeneration;
   private long neededNanos = System.nanoTime();
   private long retryNanos = System.nanoTime();
+  private volatile boolean hasBeenSeated;
   private boolean closed;
 
-  public Voter(String name, Path folder, Peers peers, Committed committed) {
+  public Voter(String name, Path folder, Peers peers, ImageShelf shelf, Committed committed) {
     this.name = name;
     this.folders = new SeatFolders(folder);
     this.peers = peers;
+    this.shelf = shelf;
     this.committed = committed;
   }
 
@@ -68,10 +74,18 @@ public final class Voter implements AutoCloseable {
     return seat().filter(Seat::isLed).isPresent();
   }
 
-  /** The state at the end of this node's log, for a node that has lost its other record of it. */
+  /** Whether this run has ever had a seat. */
+  public boolean hasBeenSeated() {
+    return hasBeenSeated;
+  }
+
+  /** The state at the end of this node's log, whose last entries may not be committed. */
   public synchronized Optional<CatalogState> logged() {
-    Remains remains = seat == null ? folders.best() : Remains.getDefaultInstance();
-    return Optional.of(remains)
+    Seat held = seat;
+    if (held != null) {
+      return held.state();
+    }
+    return Optional.of(folders.best())
         .filter(Remains::hasLedger)
         .map(found -> CatalogState.of(found.getLedger().getCatalog()));
   }
@@ -106,14 +120,21 @@ public final class Voter implements AutoCloseable {
     promisedGeneration = group.getGeneration();
     promisedSeat = Seat.draw(name);
     var remains = folders.best().toBuilder().setSeat(promisedSeat);
-    committed
-        .known()
-        .filter(known -> known.index() > remains.getLedger().getCatalog().getHead().getIndex())
-        .ifPresent(known -> remains.setKnown(known.toImage()));
+    if (remains.hasLedger()) {
+      remains.getLedgerBuilder().setCatalog(shelf.abridge(remains.getLedger().getCatalog()));
+    }
+    committed.known().ifPresent(known -> remains.setKnown(shelf.abridge(known.toImage())));
     return remains.build();
   }
 
-  synchronized SeatRecord regroup(NewGroup group) {
+  SeatRecord regroup(NewGroup abridged) {
+    var group = abridged.toBuilder();
+    var image = Calls.await(Images.whole(abridged.getLedger().getCatalog(), peers));
+    group.getLedgerBuilder().setCatalog(image);
+    return takePromisedSeat(group.build());
+  }
+
+  private synchronized SeatRecord takePromisedSeat(NewGroup group) {
     if (promisedSeat == null || !group.getSeatsList().contains(promisedSeat)) {
       throw refusal("has moved on since it was frozen");
     }
@@ -135,6 +156,13 @@ public final class Voter implements AutoCloseable {
     }
   }
 
+  /** For logs that are not of the cluster's history. */
+  public synchronized void dropLogs() {
+    vacate();
+    promisedSeat = null;
+    folders.deleteAll();
+  }
+
   public boolean holdsRecordsBefore(long version) {
     return folders.holdRecordsBefore(version);
   }
@@ -154,6 +182,7 @@ public final class Voter implements AutoCloseable {
     vacate();
     require(System.nanoTime() - retryNanos >= 0, "cannot write its catalog log");
     promisedSeat = null;
+    hasBeenSeated = true;
     try {
       seat = new Seat(self, group, folders, peers, committed);
     } catch (IOException e) {

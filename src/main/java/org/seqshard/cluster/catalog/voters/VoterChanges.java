@@ -1,10 +1,10 @@
 package org.seqshard.cluster.catalog.voters;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
@@ -48,6 +50,7 @@ public final class VoterChanges {
   private final Peers peers;
   private final Duration lostAfter;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
+  private final SlowLeader slowness = new SlowLeader();
   private volatile long settledIndex;
   private long settledNanos;
 
@@ -72,6 +75,12 @@ public final class VoterChanges {
   }
 
   public void step(Seat leader) {
+    Optional<String> successor = slowness.successor(leader.synced(), System.nanoTime());
+    if (successor.isPresent()) {
+      LOG.warn("This node's disk holds up the catalog, so it lets another lead.");
+      await(leader.handOver(successor.get()));
+      return;
+    }
     CatalogState state = catalog.current();
     boolean calm = state.index() == settledIndex && silentSinceNanos.isEmpty();
     if (calm && System.nanoTime() - settledNanos < REST.toNanos()) {
@@ -124,13 +133,15 @@ public final class VoterChanges {
   }
 
   private Optional<String> lostVoter(Seat leader, CatalogState state) {
+    // The folder of one that is not listed has joined under another name.
     return silentSinceNanos.keySet().stream()
-        .filter(voter -> silence(voter).compareTo(lostAfter) > 0)
+        .filter(
+            voter -> silence(voter).compareTo(lostAfter) > 0 || !state.nodes().containsKey(voter))
         .filter(
             voter ->
                 !fit(state).containsKey(voter)
                     || silence(voter).dividedBy(lostAfter) >= PATIENCE_WITHOUT_SPARE
-                    || recruit(leader, state, fit(state).values()).isPresent())
+                    || recruit(leader, state, _ -> true).isPresent())
         .findFirst();
   }
 
@@ -144,14 +155,22 @@ public final class VoterChanges {
                     || catalog.downFor(node.getName()).compareTo(lostAfter) < 0));
   }
 
-  /** One voter more or fewer, towards as many as the cluster's size calls for. */
+  /**
+   * One voter more or fewer, towards as many as the cluster's size calls for, spread over its
+   * zones. A vote moves to another zone by one being added there, and then one dropped.
+   */
   private Optional<Set<String>> nextVoters(Seat leader, CatalogState state) {
     List<String> voters = state.voters();
     Map<String, NodeRecord> fit = fit(state);
-    List<String> staying = voters.stream().filter(fit::containsKey).toList();
+    Multiset<String> zones = zonesOfVoters(state, fit);
     int wanted = votersWanted(fit.size());
-    Optional<String> recruit =
-        staying.size() < wanted ? recruit(leader, state, fit.values()) : Optional.empty();
+    Optional<String> recruit = Optional.empty();
+    if (zones.size() < wanted) {
+      recruit = recruit(leader, state, _ -> true);
+    } else if (voters.size() == wanted) {
+      int most = zones.stream().mapToInt(zones::count).max().orElseThrow();
+      recruit = recruit(leader, state, zone -> zones.count(zone) + 1 < most);
+    }
     if (recruit.isPresent()) {
       Set<String> more = new TreeSet<>(voters);
       more.add(recruit.get());
@@ -160,10 +179,19 @@ public final class VoterChanges {
     if (voters.size() <= wanted) {
       return Optional.empty();
     }
+    ToIntFunction<String> surplus =
+        voter -> fit.containsKey(voter) ? zones.count(fit.get(voter).getZone()) : Integer.MAX_VALUE;
     String self = leader.self().getNode();
     return voters.stream()
-        .min(Comparator.<String, Boolean>comparing(staying::contains).thenComparing(self::equals))
+        .min(Comparator.comparingInt(surplus).reversed().thenComparing(self::equals))
         .map(spare -> without(voters, spare));
+  }
+
+  private static Multiset<String> zonesOfVoters(CatalogState state, Map<String, NodeRecord> fit) {
+    return fit.values().stream()
+        .filter(node -> state.voters().contains(node.getName()))
+        .map(NodeRecord::getZone)
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   private Duration silence(String voter) {
@@ -172,20 +200,19 @@ public final class VoterChanges {
   }
 
   /** A node that has shown that it can take a seat, from the zone with the fewest voters. */
-  private Optional<String> recruit(Seat leader, CatalogState state, Collection<NodeRecord> fit) {
-    Map<String, Integer> perZone = new HashMap<>();
-    List<NodeRecord> candidates = new ArrayList<>();
-    for (NodeRecord node : fit) {
-      if (state.voters().contains(node.getName())) {
-        perZone.merge(node.getZone(), 1, Integer::sum);
-      } else if (catalog.isUp(node.getName())) {
-        candidates.add(node);
-      }
-    }
+  private Optional<String> recruit(
+      Seat leader, CatalogState state, Predicate<String> isWantedZone) {
+    Map<String, NodeRecord> fit = fit(state);
+    Multiset<String> zones = zonesOfVoters(state, fit);
     // By seniority, so that the same nodes are invited again while others keep joining.
-    candidates.sort(
-        Comparator.<NodeRecord>comparingInt(node -> perZone.getOrDefault(node.getZone(), 0))
-            .thenComparingLong(NodeRecord::getSinceIndex));
+    List<NodeRecord> candidates =
+        fit.values().stream()
+            .filter(node -> !state.voters().contains(node.getName()))
+            .filter(node -> catalog.isUp(node.getName()) && isWantedZone.test(node.getZone()))
+            .sorted(
+                Comparator.<NodeRecord>comparingInt(node -> zones.count(node.getZone()))
+                    .thenComparingLong(NodeRecord::getSinceIndex))
+            .toList();
     // All that will be needed are invited at once, since starting Ratis takes each about a second.
     int needed = Math.max(1, votersWanted(fit.size()) - state.voters().size());
     return Lists.partition(Lists.transform(candidates, NodeRecord::getName), needed).stream()
@@ -212,7 +239,10 @@ public final class VoterChanges {
   private Map<String, SeatRecord> invite(
       Seat leader, CatalogState state, List<String> nodes, Duration timeout) {
     var group = Regrouping.request(state, leader.generation());
-    return Poll.of(peers, nodes, timeout, (stub, reply) -> stub.invite(group, reply));
+    Map<String, SeatRecord> seats =
+        Poll.of(peers, nodes, timeout, (stub, reply) -> stub.invite(group, reply));
+    // A node's old name may still lead to it.
+    return Maps.filterEntries(seats, seat -> seat.getKey().equals(seat.getValue().getNode()));
   }
 
   private static <T> T await(CompletableFuture<T> change) {

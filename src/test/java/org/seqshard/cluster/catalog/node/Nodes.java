@@ -1,5 +1,6 @@
 package org.seqshard.cluster.catalog.node;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.io.MoreFiles;
@@ -17,8 +18,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +38,7 @@ import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcServer;
 import org.seqshard.cluster.net.Security;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.Command;
@@ -52,7 +57,11 @@ final class Nodes implements AutoCloseable {
   private final Map<Integer, Node> running = new ConcurrentHashMap<>();
   private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
   private final Map<Integer, ClientInterceptor> fetchFaults = new ConcurrentHashMap<>();
+  private final Map<Integer, Duration> dateErrors = new ConcurrentHashMap<>();
+  private final Set<Integer> renamed = new HashSet<>();
+  private String zones = "";
   private boolean founderHasSeeds = true;
+  private boolean flagMayBeLeftOver;
 
   private record Node(ClusterCatalog catalog, RpcServer server, Peers peers) {}
 
@@ -103,13 +112,14 @@ final class Nodes implements AutoCloseable {
   /** Completes when the node has joined. */
   CompletableFuture<Void> launch(int node, boolean recover) {
     var founding =
-        new NodeConfig.Founding(Settings.newBuilder().setMinCopies(copies).build(), "token");
+        new NodeConfig.Founding(
+            Settings.newBuilder().setMinCopies(copies).build(), "token", flagMayBeLeftOver);
     var config =
         new NodeConfig(
             folder(node),
-            name(node),
+            renamed.contains(node) ? name(node).replace("127.0.0.1", "localhost") : name(node),
             "",
-            "",
+            zones.isEmpty() ? "" : zones.substring(node, node + 1),
             0,
             node == 0 && !founderHasSeeds ? List.of() : names.subList(0, Math.min(names.size(), 5)),
             Optional.of(founding).filter(_ -> node == 0),
@@ -125,7 +135,8 @@ final class Nodes implements AutoCloseable {
                 : ClientInterceptors.intercept(super.channel(to), fault);
           }
         };
-    var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER);
+    InstantSource date = () -> Instant.now().plus(dateErrors.getOrDefault(node, Duration.ZERO));
+    var catalog = new ClusterCatalog(config, peers, _ -> false, LOST_AFTER, date);
     int port = Integer.parseInt(name(node).substring(name(node).indexOf(':') + 1));
     Ports.requireFree(port);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
@@ -146,6 +157,25 @@ final class Nodes implements AutoCloseable {
   /** From its next start, the founder knows of no other node. */
   void takeFoundersSeeds() {
     founderHasSeeds = false;
+  }
+
+  /** From its next start, the founder knows that it may have founded a cluster before. */
+  void markFounding() {
+    flagMayBeLeftOver = true;
+  }
+
+  /** From its next start, the node has another name for the same port. */
+  void rename(int node) {
+    renamed.add(node);
+  }
+
+  /** A letter for each node, from its next start. */
+  void setZones(String letters) {
+    zones = letters;
+  }
+
+  void setDateError(int node, Duration error) {
+    dateErrors.put(node, error);
   }
 
   void cutOneWay(int from, int to) {
@@ -227,6 +257,21 @@ final class Nodes implements AutoCloseable {
   long read(int node) {
     try (StateHold hold = at(node).hold()) {
       return hold.state().version();
+    }
+  }
+
+  boolean canRead(int node) {
+    try {
+      return read(node) >= 0;
+    } catch (SeqshardException _) {
+      return false;
+    }
+  }
+
+  void assertAllRead(long version, int... readers) {
+    for (int node : readers) {
+      await(() -> canRead(node));
+      assertEquals(version, read(node), "node " + node);
     }
   }
 

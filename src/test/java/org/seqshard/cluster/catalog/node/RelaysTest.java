@@ -54,6 +54,16 @@ class RelaysTest {
   }
 
   @Test
+  void relaysAreOfTwoZones() {
+    var image = STATE.toImage().toBuilder();
+    image
+        .getNodesBuilderList()
+        .forEach(
+            node -> node.setZone(Set.of("n32", "n33", "n34").contains(node.getName()) ? "a" : "b"));
+    assertEquals(List.of("n32", "n35"), at("n40").ask(CatalogState.of(image.build()), _ -> true));
+  }
+
+  @Test
   void spareIsKeptWhileItHasNewsAndDroppedWhenARelayHas() {
     Relays relays = at("n40");
     nextRound(relays);

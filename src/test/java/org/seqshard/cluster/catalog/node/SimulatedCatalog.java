@@ -3,6 +3,7 @@ package org.seqshard.cluster.catalog.node;
 import java.util.function.Consumer;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.catalog.images.ImageShelf;
 import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.simulation.Machine;
@@ -23,7 +24,9 @@ public final class SimulatedCatalog {
     history.learn(state);
     var follower = new Follower(machine.name(), history, machine, Runnable::run);
     watch = new Watch(state.holder(machine.name()), history, follower, machine);
-    var service = new NewsService(history, follower, watch, machine, Runnable::run);
+    var service =
+        new NewsService(
+            history, follower, watch, machine, new ImageShelf(machine.name()), Runnable::run);
     machine.serve(service);
     service.startForecasts();
     history.onChange(watch.holds()::learn);

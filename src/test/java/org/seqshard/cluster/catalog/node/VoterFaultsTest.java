@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,9 +18,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.raft.Seat;
+import org.seqshard.cluster.net.RpcServer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
@@ -40,14 +44,6 @@ class VoterFaultsTest {
   private static void assertNoQuorum(Nodes nodes, int node) {
     var error = assertThrows(SeqshardException.class, () -> nodes.read(node));
     assertEquals(ErrorCode.NO_QUORUM, error.code());
-  }
-
-  private static boolean canRead(Nodes nodes, int node) {
-    try {
-      return nodes.read(node) >= 0;
-    } catch (SeqshardException _) {
-      return false;
-    }
   }
 
   @Test
@@ -94,7 +90,7 @@ class VoterFaultsTest {
 
       nodes.start(0);
       rolledBack.join();
-      await(() -> canRead(nodes, 2));
+      await(() -> nodes.canRead(2));
       assertAllRead(acknowledged, nodes, 0, 1, 2);
       assertEquals(acknowledged + 1, nodes.commit(1));
     }
@@ -208,7 +204,7 @@ class VoterFaultsTest {
       long version = nodes.commit((leader + 1) % 3);
       assertNoQuorum(nodes, leader);
       nodes.heal();
-      await(() -> canRead(nodes, leader));
+      await(() -> nodes.canRead(leader));
       assertAllRead(version, nodes, nodes.all());
     }
   }
@@ -229,9 +225,75 @@ class VoterFaultsTest {
       long version = nodes.commit(1);
       nodes.kill(nodes.all());
       nodes.launch(1, true).join();
-      assertEquals(version + 1, nodes.commit(1));
+      // One log of three cannot show that no later version was made.
+      long next = version + 1_000_001;
+      assertEquals(next, nodes.commit(1));
       nodes.start(0, 2);
-      assertAllRead(version + 1, nodes, nodes.all());
+      assertAllRead(next, nodes, nodes.all());
+    }
+  }
+
+  @Test
+  void voterThatReturnsUnderAnotherNameVotesUnderThat() {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.kill(2);
+      nodes.rename(2);
+      nodes.start(2);
+      var catalog = nodes.at(0);
+      await(
+          () -> catalog.current().voters().equals(List.copyOf(catalog.current().nodes().keySet())));
+      assertTrue(catalog.current().voters().contains(nodes.at(2).self().getNode()));
+    }
+  }
+
+  @Test
+  void votesMoveToZonesThatJoinLater() {
+    try (var nodes = new Nodes(root, 7, 0)) {
+      nodes.setZones("aaabbcc");
+      nodes.start(0, 1, 2, 3, 4);
+      nodes.start(5, 6);
+      await(
+          () -> {
+            var state = nodes.at(3).current();
+            long inFirst =
+                IntStream.range(0, 3)
+                    .mapToObj(nodes::name)
+                    .filter(state.voters()::contains)
+                    .count();
+            return state.voters().size() == 5 && inFirst == 2;
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-40, 40})
+  void wrongDateOnOneNodeEndsNoVersion(int days) {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.at(0).submit(Command.newBuilder().setKeepVersions(1).setKeepDays(30)).orThrow();
+      long first = nodes.commit(0);
+      nodes.setDateError(2, Duration.ofDays(days));
+      IntStream.of(0, 0, 2, 0).forEach(nodes::commit);
+      assertEquals(first, nodes.at(0).current().dataset(first).version());
+    }
+  }
+
+  @Test
+  void catalogLargerThanAnyMessageRestartsAndIsFetched() {
+    try (var nodes = new Nodes(root, 2, 1)) {
+      nodes.takeFoundersSeeds();
+      int samples = 0;
+      while (nodes.at(0).current().toImage().getSerializedSize() <= RpcServer.MAX_MESSAGE_BYTES) {
+        var commit = CommitVersion.newBuilder().setParentVersion(samples);
+        commit
+            .addStartedBuilder()
+            .setId(samples)
+            .setName("s" + samples++)
+            .setDigest(ByteString.copyFrom(new byte[12 << 20]));
+        nodes.at(0).submit(Command.newBuilder().setCommitVersion(commit)).orThrow();
+      }
+      nodes.kill(0);
+      nodes.start(0, 1);
+      assertAllRead(samples, nodes, nodes.all());
     }
   }
 

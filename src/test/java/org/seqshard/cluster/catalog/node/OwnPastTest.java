@@ -1,0 +1,256 @@
+package org.seqshard.cluster.catalog.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.seqshard.cluster.catalog.node.Nodes.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.wire.Command;
+import org.seqshard.wire.DrainNode;
+import org.seqshard.wire.RemoveNode;
+
+/** Nodes whose folders say less than the cluster knows. */
+@Execution(ExecutionMode.CONCURRENT)
+class OwnPastTest {
+  @TempDir Path root;
+
+  /** Of nodes of which only the founder runs: copies its folder, and makes version 1 with all. */
+  private static Path growFromACopy(Nodes nodes) throws IOException {
+    await(() -> Files.exists(nodes.folder(0).resolve("state")));
+    nodes.kill(0);
+    Path copy = nodes.save(0);
+    nodes.start(nodes.all());
+    assertEquals(1, nodes.commit(1));
+    return copy;
+  }
+
+  private static void assertWaits(CompletableFuture<Void> start) {
+    assertThrows(TimeoutException.class, () -> start.get(8, TimeUnit.SECONDS));
+  }
+
+  /** As its service manager would. */
+  private static void restartWhenItAsks(Nodes nodes, int node) {
+    await(nodes.at(node).restartNeeded().toCompletableFuture()::isDone);
+    assertFalse(nodes.canRead(node));
+    nodes.kill(node);
+    nodes.start(node);
+  }
+
+  @Test
+  void rolledBackFounderWaitsForItsSeeds() throws IOException {
+    try (var nodes = new Nodes(root, 3, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copy);
+
+      assertWaits(nodes.launch(0, false));
+      nodes.start(1, 2);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void twoRolledBackVotersWaitForTheirSeeds() throws IOException {
+    try (var nodes = new Nodes(root, 5, 2)) {
+      nodes.kill(0, 1);
+      Path[] copies = {nodes.save(0), nodes.save(1)};
+      nodes.start(nodes.all());
+      await(() -> nodes.at(2).current().voters().size() == 5);
+      nodes.commit(2);
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copies[0]);
+      nodes.rollBack(1, copies[1]);
+
+      var _ = nodes.launch(1, false);
+      assertWaits(nodes.launch(0, false));
+      nodes.start(2, 3, 4);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void founderWithoutSeedsIsCalledThoughItNoLongerVotes() throws IOException {
+    try (var nodes = new Nodes(root, 4, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(0);
+      await(() -> !nodes.at(1).current().voters().contains(nodes.name(0)));
+      nodes.rollBack(0, copy);
+      nodes.takeFoundersSeeds();
+
+      var _ = nodes.launch(0, false);
+      var founder = nodes.at(0);
+      await(
+          () ->
+              founder.current().version() == 1
+                  || founder.restartNeeded().toCompletableFuture().isDone());
+    }
+  }
+
+  @Test
+  void forkThatOutgrewTheRealCatalogDoesNotWin() throws IOException {
+    try (var nodes = new Nodes(root, 3, 1)) {
+      Path copy = growFromACopy(nodes);
+      long realIndex = nodes.at(1).current().index();
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copy);
+      nodes.takeFoundersSeeds();
+      nodes.start(0);
+      while (nodes.at(0).current().index() < realIndex + 5) {
+        nodes.at(0).submit(Command.newBuilder().setRaiseFence(1)).orThrow();
+      }
+
+      IntStream.of(1, 2).forEach(node -> nodes.launch(node, false).isDone());
+      restartWhenItAsks(nodes, 0);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void forkWithVersionsOfItsOwnStopsAndKeepsThem() throws IOException {
+    try (var nodes = new Nodes(root, 3, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copy);
+      nodes.takeFoundersSeeds();
+      nodes.start(0);
+      IntStream.range(0, 3).forEach(_ -> nodes.commit(0));
+
+      var _ = nodes.launch(1, false);
+      assertWaits(nodes.launch(2, false));
+      await(() -> !nodes.canRead(0));
+      assertEquals(3, nodes.at(0).current().version());
+
+      nodes.kill(0);
+      nodes.wipe(0);
+      nodes.start(0);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void savedStateThatLagsBehindTheLogIsNoFork() throws IOException {
+    try (var nodes = new Nodes(root, 2, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(nodes.all());
+      Path state = nodes.folder(0).resolve("state");
+      Files.write(state, Files.readAllBytes(copy.resolve("state")));
+      nodes.start(nodes.all());
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void seedThatHasLeftIsNotAwaited() {
+    try (var nodes = new Nodes(root, 3)) {
+      var drain = DrainNode.newBuilder().setNode(nodes.name(2)).setDraining(true);
+      nodes.at(0).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+      await(() -> nodes.at(0).current().voters().size() == 2);
+      nodes.kill(2);
+      var remove = RemoveNode.newBuilder().setNode(nodes.name(2));
+      nodes.at(0).submit(Command.newBuilder().setRemoveNode(remove)).orThrow();
+      nodes.kill(0, 1);
+      nodes.start(0, 1);
+      nodes.assertAllRead(0, 0, 1);
+    }
+  }
+
+  private static void loseTheFoundersFolder(Nodes nodes) throws IOException {
+    nodes.commit(1);
+    nodes.kill(nodes.all());
+    nodes.wipe(0);
+  }
+
+  @Test
+  void leftoverCreateWaitsForItsSeeds() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      loseTheFoundersFolder(nodes);
+      nodes.markFounding();
+
+      assertWaits(nodes.launch(0, false));
+      nodes.start(1, 2);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void createThatMayBeLeftOverFoundsOnceItsSeedsHaveNoCluster() {
+    try (var nodes = new Nodes(root, 2, 0)) {
+      nodes.markFounding();
+      nodes.start(nodes.all());
+      assertEquals(1, nodes.commit(1));
+    }
+  }
+
+  @Test
+  void emptyClusterOfALeftoverCreateGivesWay() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      loseTheFoundersFolder(nodes);
+      nodes.start(0);
+
+      IntStream.of(1, 2).forEach(node -> nodes.launch(node, false).isDone());
+      restartWhenItAsks(nodes, 0);
+      nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  @Test
+  void recoveryTakesWhatASurvivorKnows() {
+    try (var nodes = new Nodes(root, 7, 5)) {
+      nodes.start(5, 6);
+      nodes.kill(5);
+      nodes.commit(6);
+      nodes.kill(0, 1, 2, 3, 4);
+
+      nodes.launch(5, true).join();
+      nodes.assertAllRead(1_000_001, 5, 6);
+    }
+  }
+
+  @Test
+  void recoveryWithAMajorityLeavesOutNoNumber() {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.commit(0);
+      nodes.kill(nodes.all());
+      var _ = nodes.launch(1, false);
+      nodes.launch(0, true).join();
+      nodes.assertAllRead(1, 0, 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The two might be a lagging one and a rolled-back one.")
+  void twoOfThreeVotersRestartWithoutTheThird() throws Exception {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.kill(nodes.all());
+      var _ = nodes.launch(1, false);
+      nodes.launch(0, false).get(15, TimeUnit.SECONDS);
+      assertTrue(nodes.canRead(0));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("With no seed and no caller, it is in the very state of a cluster of one.")
+  void rolledBackFounderWithoutSeedsDoesNotAnswer() throws IOException {
+    try (var nodes = new Nodes(root, 2, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copy);
+      nodes.takeFoundersSeeds();
+      var start = nodes.launch(0, false);
+      assertThrows(TimeoutException.class, () -> start.get(80, TimeUnit.SECONDS));
+    }
+  }
+}
