@@ -14,6 +14,8 @@ Found by an independent model-run tester of the index. 1,024 genomes of 27 kb, e
 
 **Script.** Exit 1 before, 0 after. Another model-run tester met the same in the migration of such a cluster from 0.1.0; that script exits with 0 after the fix too.
 
+Two other shapes loaded on one node with the default heap: 300 samples of 100 tracks, and 25 million named regions piled 14 to a base, in six tasks at once.
+
 **Cost.** One more pass over each family's list headers, not measured.
 
 **Left.** A run is at least one sample, so it can hold all of one sample's regions in a family.

@@ -190,7 +190,7 @@ public final class Node implements Closeable {
   }
 
   private static Supplier<Tls> certify(Authority authority, NodeSetup setup) throws IOException {
-    OwnerOnly.write(setup.folder().resolve("ca.pem"), authority.certificatePem());
+    authority.keepCertificateIn(setup.folder().resolve("ca.pem"));
     var hosts = List.of(setup.addresses().host(), "localhost", Addresses.LOOPBACK);
     return () -> {
       var identity = authority.issue(hosts, Instant.now());

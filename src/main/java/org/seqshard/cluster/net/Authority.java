@@ -2,13 +2,17 @@ package org.seqshard.cluster.net;
 
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +45,7 @@ import org.bouncycastle.operator.DefaultDigestAlgorithmIdentifierFinder;
 import org.bouncycastle.operator.DefaultSignatureAlgorithmIdentifierFinder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
+import org.seqshard.common.OwnerOnly;
 
 /**
  * The cluster's certificate authority. Its P-256 key is computed from the secret, so each node can
@@ -100,6 +105,25 @@ public final class Authority {
     return "-----BEGIN CERTIFICATE-----\n"
         + encoder.encodeToString(surely(certificate::getEncoded))
         + "\n-----END CERTIFICATE-----\n";
+  }
+
+  /** Writes nothing if an earlier start has, so that a node starts on a full disk too. */
+  public void keepCertificateIn(Path file) throws IOException {
+    if (!hasOwnCertificate(file)) {
+      OwnerOnly.write(file, certificatePem());
+    }
+  }
+
+  /** Each start signs anew, so the text differs. */
+  private boolean hasOwnCertificate(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      CertificateFactory.getInstance("X.509")
+          .generateCertificate(in)
+          .verify(certificate.getPublicKey());
+      return true;
+    } catch (IOException | GeneralSecurityException _) {
+      return false;
+    }
   }
 
   /** A fresh key for HTTPS, certified for these host names and IP addresses around this time. */

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -54,5 +55,18 @@ class CertificateRenewalTest {
         assertEquals(1, client.send(Call.get("/health")).json(Integer.class));
       }
     }
+  }
+
+  @Test
+  void certificateIsWrittenOnlyIfTheFolderLacksIt(@TempDir Path folder) throws IOException {
+    Path ca = folder.resolve("ca.pem");
+    new Security("other".repeat(8)).authority().keepCertificateIn(ca);
+    authority.keepCertificateIn(ca);
+    assertEquals(authority.certificatePem(), Files.readString(ca));
+    Files.setLastModifiedTime(ca, FileTime.fromMillis(0));
+
+    new Security("s".repeat(32)).authority().keepCertificateIn(ca);
+
+    assertEquals(0, Files.getLastModifiedTime(ca).toMillis());
   }
 }
