@@ -21,7 +21,7 @@ Found by an independent model-run tester of loads. A proxy lost the reply to `lo
 
 **Missed at first.** A restore marked no names, so a request from before it could have replaced a restored sample. A repeat of a purge that came after a retag voided the try that was still building. Both were found by reading, and have tests.
 
-**Checked.** The script exited 1 before and 0 after. The test runs 13 kinds of change, each with the reply lost, the request held back, and the client gone, and with a rival in between. Without the fix 16 of those 39 cases failed, among them a lost reply for every kind. The fault harness now has two writers on one sample, and kept every promise in one run of 75 s.
+**Checked.** The script exited 1 before and 0 after. The test runs 13 kinds of change, each with the reply lost, the request held back, and the client gone, and with a rival in between. Without the fix 16 of those 39 cases failed, among them a lost reply for every kind. The fault harness now has two writers on one sample, and kept every promise in one run of 75 s. A tester's own history checker found nothing in 180 s of kills and pauses, with 148 changes. The released command line still makes its changes on the new nodes.
 
 **Cost.** Up to about 1 MB more in the catalog. A change that finds nothing to do takes a catalog entry and one lease delay, and a refusal of a change with an id takes an entry. A call without `since_index` waits 20 ms for a hang-up.
 

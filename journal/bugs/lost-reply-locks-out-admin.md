@@ -8,7 +8,7 @@ Found by an independent model-run tester of the clients. The old token was dead 
 
 **Cause.** The node drew the token, so it existed only in the reply. The retry's refusal was reported as the outcome.
 
-**Fix.** The command draws the token and sends its hash, with an id as in [change-made-twice](change-made-twice.md). If the old token is refused while a try is in doubt, it tries the new one, whose acceptance proves the change. If the outcome stays unknown, or the command is stopped, it prints the token anyway; those two paths have no test. Programs can do the same with `change_id`.
+**Fix.** The command draws the token and sends its hash, with an id as in [change-made-twice](change-made-twice.md). If the old token is refused while a try is in doubt, it tries the new one, whose acceptance proves the change. If the outcome stays unknown, or the command is stopped, it prints the token anyway; both were tried once on a real cluster, and have no test. Programs can do the same with `change_id`.
 
 **Script.** Exit 1 before, 0 after.
 

@@ -12,6 +12,6 @@ Found by an independent model-run tester of loads. With three retags a second, e
 
 **A design that was dropped.** Sparing versions for every caller and every loss is simpler. But the released manual says that a purge ends every earlier version, and a tester's checker takes the purge's version from that. So without the parameter the call is still refused or run again, and keeps its turn at the build in between.
 
-**Script.** Exit 1 before, 0 after. The first test failed without the fix; the others use the new parameter.
+**Script.** Exit 1 before, 0 after. The first test failed without the fix; the others use the new parameter. On a real cluster, `purge` also exited 0 beside one removal after another, the spared version could be read, and a second purge erased the rest.
 
 **Cost.** `purge` can exit 0 while a sample that was removed during its rebuild is still on disk. Its message says what it covers, and `--verify` counts the rest. A purge that was stopped still commits after a later retag, and ends the version with the old tags.
