@@ -23,11 +23,18 @@ public final class MemoryBudget {
   public static final MemoryBudget OF_SHARDS = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 4);
 
   private final long queryBytes;
+  private final long totalBytes;
   private final AtomicLong freeBytes;
 
   public MemoryBudget(long queryBytes, long totalBytes) {
     this.queryBytes = queryBytes;
+    this.totalBytes = totalBytes;
     this.freeBytes = new AtomicLong(totalBytes);
+  }
+
+  /** Whether under a quarter is left. */
+  public boolean runsShort() {
+    return freeBytes.get() < totalBytes / 4;
   }
 
   private SeqshardException tooLarge(String holder) {

@@ -2,6 +2,7 @@ package org.seqshard.query.shard;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.function.BooleanSupplier;
 
 /**
  * So many calls of one kind may be under way. Some more places are kept for users who hold few, so
@@ -13,16 +14,21 @@ final class Places {
 
   private final int common;
   private final int kept;
+  private final BooleanSupplier memoryRunsShort;
   private final Multiset<String> holders = HashMultiset.create();
 
-  Places(int common, int kept) {
+  /** While the memory runs short, all places are kept ones. */
+  Places(int common, int kept, BooleanSupplier memoryRunsShort) {
+    this.memoryRunsShort = memoryRunsShort;
     this.common = common;
     this.kept = kept;
   }
 
   /** If there is one, the caller must {@link #leave} it. */
   synchronized boolean take(String user) {
-    return holders.size() < common + (holders.count(user) < FEW ? kept : 0) && holders.add(user);
+    int places =
+        holders.count(user) < FEW ? common + kept : memoryRunsShort.getAsBoolean() ? 0 : common;
+    return holders.size() < places && holders.add(user);
   }
 
   synchronized void leave(String user) {

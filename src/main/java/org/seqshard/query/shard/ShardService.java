@@ -48,13 +48,13 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   public static final long HEAVY_NANOS = 4_000_000;
 
   /** Requests past these are refused, and their gateways try another replica. */
-  private final Places requests = new Places(384, 128);
+  private final Places requests = new Places(384, 128, () -> false);
 
   /** A listing keeps its thread while its client stalls, so listings may take only a third. */
-  private final Places streams = new Places(128, 64);
+  private final Places streams;
 
   /** Other long calls keep theirs while they wait for a turn, and may take another third. */
-  private final Places longCalls = new Places(128, 64);
+  private final Places longCalls;
 
   /** A query whose own thread waits for a hung disk cannot ask another replica. So few may. */
   private final Semaphore borrowedThreads =
@@ -86,6 +86,8 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   ShardService(FileStore store, Rumours rumours, MemoryBudget memory) {
     this.rumours = rumours;
     this.memory = memory;
+    this.streams = new Places(128, 64, memory::runsShort);
+    this.longCalls = new Places(128, 64, memory::runsShort);
     this.ranges = new OpenRanges(store);
   }
 

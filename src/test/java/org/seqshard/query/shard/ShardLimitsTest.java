@@ -103,24 +103,24 @@ class ShardLimitsTest {
     }
   }
 
-  @Test
-  void oneUsersStalledListingsRefuseNobodyElse() throws InterruptedException {
+  /** The small budget runs out before the places do. */
+  @ParameterizedTest
+  @ValueSource(longs = {BUDGET_BYTES, Long.MAX_VALUE})
+  void oneUsersStalledListingsRefuseNobodyElse(long totalBytes) throws InterruptedException {
     String listing = "SELECT chrom_start FROM regions WHERE track = 'many'";
     ShardRequest request =
         ShardRequests.of(cluster, List.of(listing), folder.resolve("s")).stream()
             .filter(asked -> ShardRequests.send(cluster.nodes.getFirst().shard, asked).size() > 5)
             .findAny()
             .orElseThrow();
-    var budget = new MemoryBudget(BUDGET_BYTES, Long.MAX_VALUE);
+    var budget = new MemoryBudget(BUDGET_BYTES, totalBytes);
     try (var shard = new ShardService(cluster.nodes.getFirst().store, Rumours.NONE, budget)) {
       var firstAnswers = new LinkedBlockingQueue<ShardAnswer>();
       StreamObserver<ShardAsk> asks = shard.read(ShardRequests.observer(firstAnswers::add));
       var ofAda = ShardAsk.newBuilder().setRequest(request.toBuilder().setUser("ada").setWindow(1));
-      for (int call = 1; call <= FLOOD; call++) {
-        asks.onNext(ofAda.setCall(call).build());
-      }
       Set<String> errors = new TreeSet<>();
       for (int call = 1; call <= FLOOD; call++) {
+        asks.onNext(ofAda.setCall(call).build());
         errors.add(firstAnswers.take().getErrorCode());
       }
 
