@@ -59,9 +59,9 @@ final class Stragglers {
     return isWide() || call.isLong() || call.delegated() ? Long.MAX_VALUE : expectedNanos(call);
   }
 
-  /** Whether a long call is on a node that is far slower than other replicas of its ranges. */
+  /** Whether a call has been for a second on a node that is far slower than other replicas of its ranges. */
   boolean crawls(Call call, long now) {
-    if (!call.isLong() || !call.overNanos(Math.max(Timing.SECOND, expectedNanos(call)), now)) {
+    if (call.delegated() || !call.overNanos(Timing.SECOND, now)) {
       return false;
     }
     double sound = call.node().slowness(now) / CRAWLING_FACTOR;
