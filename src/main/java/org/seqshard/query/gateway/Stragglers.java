@@ -59,7 +59,10 @@ final class Stragglers {
     return isWide() || call.isLong() || call.delegated() ? Long.MAX_VALUE : expectedNanos(call);
   }
 
-  /** Whether a call has been for a second on a node that is far slower than other replicas of its ranges. */
+  /**
+   * Whether a call has been for a second on a node that is far slower than other replicas of its
+   * ranges.
+   */
   boolean crawls(Call call, long now) {
     if (call.delegated() || !call.overNanos(Timing.SECOND, now)) {
       return false;

@@ -110,17 +110,20 @@ final class Effort {
   private final class Stint {
     private long nextLookNanos = System.nanoTime() + LOOK_NANOS;
     private long cpuNanos = -1;
+    private long heldSinceNanos;
     private @Nullable Turn turn;
 
     void look() {
-      long lateNanos = System.nanoTime() - nextLookNanos;
-      if (lateNanos < 0) {
+      long now = System.nanoTime();
+      if (now - nextLookNanos < 0) {
         return;
       }
       long cpu = THREADS.getCurrentThreadCpuTime();
       if (lane != null && turn != null && cpuNanos >= 0) {
-        lane.ran(LOOK_NANOS + lateNanos, cpu - cpuNanos);
+        lane.ran(now - heldSinceNanos, cpu - cpuNanos);
       }
+      // Reading the CPU clock is where a thread mostly loses its core, so no gap is left for it.
+      heldSinceNanos = now;
       takeTurn(spend(cpuNanos < 0 ? LOOK_NANOS : cpu - cpuNanos));
       cpuNanos = cpu;
     }
@@ -131,6 +134,7 @@ final class Effort {
       } else if (rank != null && lane != null && (turn == null || turn.isOver(rank))) {
         leave();
         turn = lane.enter(rank, cancellation);
+        heldSinceNanos = System.nanoTime();
       }
       nextLookNanos = System.nanoTime() + LOOK_NANOS;
     }

@@ -3,7 +3,10 @@ package org.seqshard.query.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -87,6 +90,30 @@ class EffortTest {
     wide.join();
     heavy.cancel(spinning);
     assertEquals(1, lane.freeTurns());
+  }
+
+  @Test
+  void timeOffTheCoreDuringALookCountsAsSlowness() {
+    var cancellation = new Cancellation();
+    var reports = new AtomicLong();
+    var effort =
+        new Effort(
+            lane,
+            false,
+            cancellation,
+            nanos -> {
+              if (reports.incrementAndGet() < 4) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(10 * nanos));
+              }
+            });
+    effort.run(
+        () -> {
+          while (reports.get() < 4) {
+            cancellation.check();
+          }
+        });
+
+    assertTrue(lane.slowness() > 3, () -> lane.slowness() + " times");
   }
 
   @Test
