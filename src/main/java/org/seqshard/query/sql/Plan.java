@@ -8,11 +8,9 @@ import org.seqshard.common.columns.Heading;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.query.sql.language.Frontend;
 import org.seqshard.query.sql.language.Statement;
-import org.seqshard.query.sql.rewrite.DropUnseenSorts;
 import org.seqshard.query.sql.rewrite.LocusCheck;
 import org.seqshard.query.sql.rewrite.Metadata;
 import org.seqshard.query.sql.rewrite.NameCheck;
-import org.seqshard.query.sql.rewrite.ReadOnce;
 import org.seqshard.query.sql.rewrite.RefuseUnpushed;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.rewrite.Slots;
@@ -40,7 +38,7 @@ record Plan(
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
     var rewriter = new Rewriter(slots, pushdown);
     List<Rewriter.Rewritten> parts = new ArrayList<>();
-    parts.add(rewriter.rewrite(DropUnseenSorts.in(ReadOnce.whereNeeded(statement.operators()))));
+    parts.add(rewriter.rewrite(Rewriter.prepare(statement.operators())));
     while (parts.size() <= slots.feeds().size()) {
       parts.add(rewriter.rewrite(slots.feeds().get(parts.size() - 1)));
     }

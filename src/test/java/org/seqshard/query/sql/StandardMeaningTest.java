@@ -22,6 +22,9 @@ class StandardMeaningTest {
           SELECT n.sample FROM (SELECT coalesce(attributes['site'], 'A') AS normal FROM samples) t JOIN samples n ON n.sample = t.normal WHERE tagged(n.sample, 'lung') => A
           SELECT count(*) FROM (SELECT * FROM regions WHERE name IN ('g2', 'g3') AND 20 / chrom_start > 1) a JOIN regions b ON a.chrom_start = b.chrom_start => 1
           SELECT count(*) FROM regions a JOIN samples s ON a.chrom_end = s.bases AND ((20 / (a.chrom_end - 4) > 0 AND s.bases = 10) OR (a.name = 'g3' AND s.bases = 30)) => 2
+          SELECT count(*) FROM regions r WHERE chrom_start < 5 AND NOT EXISTS (SELECT 1 FROM samples WHERE r.chrom_start = r.chrom_end) => 3
+          SELECT count(*) FROM regions r WHERE chrom_start < 5 AND NOT EXISTS (SELECT 1 FROM samples WHERE contigs = r.chrom_start AND contigs = r.chrom_end) => 3
+          SELECT count(*) FROM regions r WHERE NOT EXISTS (SELECT 1 FROM samples WHERE bases = r.chrom_end AND bases > 10) => 3
           SELECT count(*) FROM regions WHERE sample <> 'B' AND 1 / (position(sample IN 'BA') - 1) = 1 => 3
           """)
   void conditionStaysWithItsOwnRows(String query, String rows) {
@@ -49,6 +52,7 @@ class StandardMeaningTest {
           SELECT x <> 'NA' AND x::int > 1, x = 'NA' OR x::int > 9 FROM v => false true; true false
           SELECT count(*) FROM v LEFT JOIN regions ON x NOT LIKE 'N%' AND x::int > chrom_start => 4
           SELECT sum(x::int) FILTER (WHERE x <> 'NA'), count(x::int) FILTER (WHERE x = '') FROM v => 5 0
+          SELECT (SELECT count(*) FROM regions WHERE chrom_start < t.n) FROM (SELECT sum(x::int) FILTER (WHERE x <> 'NA') AS n, string_agg(x, '') FROM v) t => 3
           SELECT (SELECT x::int FROM v WHERE v.sample = r.sample) FROM regions r WHERE name = 'g1' => 5
           """)
   void guardComesFirst(String query, String rows) {

@@ -15,10 +15,10 @@ import org.seqshard.query.sql.scan.OnceRel;
  * Drops each ORDER BY of a subquery whose order cannot show. It shows in the answer, and to a
  * LIMIT, a window or a {@code string_agg}, if only projections and filters lie between.
  */
-public final class DropUnseenSorts {
+final class DropUnseenSorts {
   private DropUnseenSorts() {}
 
-  public static RelNode in(RelNode query) {
+  static RelNode in(RelNode query) {
     return in(query, true);
   }
 

@@ -2,10 +2,13 @@ package org.seqshard.query.sql.rewrite;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -41,12 +44,25 @@ record GuardByFilter() implements Rewrite {
       }
       calls.add(call.withArgList(operands));
     }
-    // The unguarded columns are dropped later, with all others that nothing reads.
-    return groups.copy(
-        groups.getTraitSet(),
-        Rels.project(project.getInput(), columns),
-        groups.getGroupSet(),
-        groups.getGroupSets(),
-        calls);
+    Aggregate guarded =
+        groups.copy(
+            groups.getTraitSet(),
+            with(project, columns),
+            groups.getGroupSet(),
+            groups.getGroupSets(),
+            calls);
+    // Not every column that nothing reads is dropped later.
+    Set<Integer> read = RelOptUtil.getAllFields(guarded);
+    for (int i = 0; i < columns.size(); i++) {
+      if (!read.contains(i) && Guarded.is(columns.get(i))) {
+        columns.set(i, rex.makeLiteral(true));
+      }
+    }
+    return guarded.copy(guarded.getTraitSet(), List.of(with(project, columns)));
+  }
+
+  private static RelNode with(Project project, List<RexNode> columns) {
+    return LogicalProject.create(
+        project.getInput(), List.of(), columns, (List<String>) null, project.getVariablesSet());
   }
 }

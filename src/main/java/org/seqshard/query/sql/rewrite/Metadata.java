@@ -8,6 +8,7 @@ import org.apache.calcite.rel.RelCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
@@ -49,7 +50,11 @@ public final class Metadata extends RelMetadataQuery {
         yield RelOptPredicateList.of(
             rex,
             known.pulledUpPredicates,
-            harmless(join.getLeft(), known.leftInferredPredicates),
+            // Calcite also infers for the left of an anti join, which keeps rows that fail its
+            // keys.
+            join.getJoinType() == JoinRelType.ANTI
+                ? List.of()
+                : harmless(join.getLeft(), known.leftInferredPredicates),
             harmless(join.getRight(), known.rightInferredPredicates));
       }
       default -> super.getPulledUpPredicates(operator);

@@ -25,13 +25,13 @@ import org.seqshard.query.sql.scan.Rewrite;
  * reader, and a subquery for each time that a function or an IN needs it. Conversion puts a {@link
  * OnceRel} on every SELECT, and this keeps just those that choose and are read again.
  */
-public final class ReadOnce {
+final class ReadOnce {
   private final Map<Integer, Integer> readings = new HashMap<>();
 
   private ReadOnce() {}
 
   /** Of a query as it was converted. */
-  public static RelNode whereNeeded(RelNode query) {
+  static RelNode whereNeeded(RelNode query) {
 
     Set<Integer> choosing = new HashSet<>();
     Rewrite survey =

@@ -58,6 +58,11 @@ public record Rewriter(Slots slots, boolean pushdown) {
   /** A query's operators, and the checks of the loci that it compares. */
   public record Rewritten(RelNode operators, List<LocusCheck> checks) {}
 
+  /** The rewrites that must see a query whole, before feeds are taken out of it. */
+  public static RelNode prepare(RelNode query) {
+    return DropUnseenSorts.in(ReadOnce.whereNeeded(new GuardByFilter().everywhere(query)));
+  }
+
   public Rewritten rewrite(RelNode query) {
     RelNode filtered = withFilteredScans(query);
     // Both modes must refuse the same queries, and only one gives scans their samples.
@@ -73,7 +78,6 @@ public record Rewriter(Slots slots, boolean pushdown) {
             new KeepTotalRow(),
             new FeedFromSubQuery(slots),
             new RemoveSubQueries(),
-            new GuardByFilter(),
             new Decorrelate(false));
     // An outer table must have its motifs before it is copied.
     plan = lowerFilters(plan);
