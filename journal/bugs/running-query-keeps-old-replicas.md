@@ -1,0 +1,17 @@
+# A running query keeps its first picture of the replicas
+
+**State:** fixed
+
+**Test:** `GatewayTest.queryGoesOnWithReplicasThatItsStateDoesNotName`, `NeedTest.failureOfLongAgoDoesNotShortenTheWait`
+
+Found by an independent model-run tester of faults. During a slow listing one node was drained and stopped, and another killed. The transfer broke, and the error named those two as the only replicas.
+
+**Cause.** A query's routes were fixed by the state that it held.
+
+**Fix.** A range that needs a new call gains the replicas that the catalog names by then. A request names its files, so a new replica that lacks them refuses, and cannot answer wrongly.
+
+**The same mistake elsewhere.** A replica's failure counted against it for the rest of the query. In a rolling restart, the second replica's restart then made the range lost after 1 s and not 5. A failure is now forgotten at the range's next part, and does not count towards a loss after 5 s.
+
+**Script.** Exit 1 before, 0 after. The tests were seen to fail with the fix switched off.
+
+**Left.** If a range was split or merged before it moved, only its old replicas have the query's files. The query fails if all of those are gone, which takes two faults now that [`drain` waits for it](drain-trusts-cut-off-node.md).
