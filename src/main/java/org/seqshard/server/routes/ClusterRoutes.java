@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Suggestion;
@@ -66,10 +67,31 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
             exchange,
             () -> {
               var drain = DrainNode.newBuilder().setNode(known(named)).setDraining(draining);
+              if (draining) {
+                requireOthersToStay(drain.getNode());
+              }
               return Command.newBuilder().setDrainNode(drain);
             });
     // By the time of a repeat, the node may have left.
     exchange.sendJson(drainOf(find(named, catalog.current().nodes()).orElse(named)));
+  }
+
+  /** The catalog counts the nodes that stay, but cannot know which of them are lost. */
+  private void requireOthersToStay(String leaving) {
+    CatalogState state = catalog.current();
+    List<String> working =
+        state.nodes().values().stream()
+            .filter(node -> !node.getDraining())
+            .map(NodeRecord::getName)
+            .filter(node -> catalog.downFor(node).compareTo(Timing.LOST) < 0)
+            .toList();
+    int copies = state.settings().getMinCopies();
+    if (working.contains(leaving) && working.size() <= copies) {
+      throw new SeqshardException(
+          ErrorCode.CONFLICT,
+          "Too few nodes would be left to hold %d copies, not counting lost ones. Add a node first."
+              .formatted(copies));
+    }
   }
 
   /** A node that is out of touch, or behind, does not know what the other holds. */

@@ -99,7 +99,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
             .build();
     follower = new Follower(name, history, peers, applier);
     founding = config.founding();
-    gate = new Gate(record, history);
+    gate = new Gate(record, history, peers.clock());
     peers.introductions().useFrom(gate::self);
     shelf = new ImageShelf(name);
     discovery = new Discovery(config, history, follower, gate, peers);
@@ -110,7 +110,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     regrouping = new Regrouping(name, voter, peers, discovery);
     rivalry = new Rivalry(name, gate, history, follower, voter, folder);
     purged = new PurgedRecords(this, voter, folder);
-    var voterChanges = new VoterChanges(this, peers, lostAfter);
+    var voterChanges = new VoterChanges(this, peers, lostAfter, gate::uncalledFor);
     keeper = new VoterDuties(name, history, voter, voterChanges, regrouping, rivalry);
     keeper.goOnWithoutLostVoters(config.recoverWithoutLostVoters());
     var joins = new JoinBatches(submitter::send, voting);
@@ -190,10 +190,13 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     return history.reach(1).completeOnTimeout(false, SEED_WAIT.toMillis(), MILLISECONDS).join();
   }
 
+  boolean votes() {
+    return voter.seat().filter(Seat::isAdmitted).isPresent();
+  }
+
   private boolean canBearAFault(long joinedIndex) {
-    boolean votes = voter.seat().filter(Seat::isAdmitted).isPresent();
     return watch.hearing().settledIndex() >= joinedIndex
-        && (votes || !current().voters().contains(record.getName()));
+        && (votes() || !current().voters().contains(record.getName()));
   }
 
   private void await(String what, BooleanSupplier step) {
@@ -233,6 +236,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
       }
       // A record of another boot is left alone: two processes must not take turns at one name.
       if (joined && !joiner.isIn(state) && !state.nodes().containsKey(record.getName())) {
+        joiner.yieldIdentityIfTaken(state, folder::redrawIdentity);
         joiner.join();
       }
     } catch (RuntimeException e) {

@@ -2,14 +2,17 @@ package org.seqshard.cluster.catalog.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.net.Clock;
 import org.seqshard.cluster.net.Introductions;
 import org.seqshard.cluster.net.RpcErrors;
 import org.seqshard.common.ErrorCode;
@@ -28,13 +31,17 @@ final class Gate implements ServerInterceptor {
 
   private final NodeRecord record;
   private final History history;
+  private final Clock clock;
   private volatile Introduction rival = NOBODY;
   private final Set<Long> unrelatedClusters = ConcurrentHashMap.newKeySet();
+  private volatile long calledNanos;
   private volatile long outgrownAloneSince;
 
-  Gate(NodeRecord record, History history) {
+  Gate(NodeRecord record, History history, Clock clock) {
     this.record = record;
     this.history = history;
+    this.clock = clock;
+    this.calledNanos = clock.listened();
   }
 
   /** A node with a rival claims nothing, so that the rival lets it fetch its state. */
@@ -59,6 +66,11 @@ final class Gate implements ServerInterceptor {
 
   private Introduction.Builder name() {
     return Introduction.newBuilder().setNode(record.getName()).setFolder(record.getFolder());
+  }
+
+  /** How long it is since another node called about the catalog. */
+  Duration uncalledFor() {
+    return Duration.ofNanos(clock.listened() - calledNanos);
   }
 
   void hear(Introduction other) {
@@ -139,6 +151,14 @@ final class Gate implements ServerInterceptor {
       call.close(refusal.getStatus(), refusal.getTrailers());
       return new ServerCall.Listener<>() {};
     }
-    return next.startCall(call, headers);
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      @Override
+      public void onMessage(Q request) {
+        if (!caller.getNode().equals(record.getName())) {
+          calledNanos = clock.listened();
+        }
+        super.onMessage(request);
+      }
+    };
   }
 }

@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog.node;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
@@ -37,6 +38,16 @@ final class Joiner {
     }
     self = listed;
     return true;
+  }
+
+  /**
+   * A folder has only one process, so a node that took this running one's place has a clone of its
+   * folder. Under one identity they would evict each other for ever.
+   */
+  void yieldIdentityIfTaken(CatalogState state, LongSupplier newIdentity) {
+    if (state.nodes().values().stream().anyMatch(node -> node.getFolder() == self.getFolder())) {
+      self = self.toBuilder().setFolder(newIdentity.getAsLong()).build();
+    }
   }
 
   /** The state after the last try, which may have been refused. */

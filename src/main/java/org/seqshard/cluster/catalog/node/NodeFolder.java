@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog.node;
 
 import com.google.protobuf.Int64Value;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -58,6 +59,19 @@ final class NodeFolder {
         LOG.warn("Drawing a new identity: {}", e.getMessage());
       }
     }
+    return draw(file);
+  }
+
+  /** Gives the folder another {@link #identity} from its next start, and returns that. */
+  long redrawIdentity() {
+    try {
+      return draw(folder.resolve("identity"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long draw(Path file) throws IOException {
     long drawn = Ids.draw();
     CheckedFile.write(file, Int64Value.of(drawn));
     return drawn;

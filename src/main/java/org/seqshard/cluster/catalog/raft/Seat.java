@@ -27,6 +27,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
@@ -187,7 +188,13 @@ public final class Seat implements AutoCloseable {
   }
 
   /** How far a leader's log is on its own disk, and on those of the other members, by seat id. */
-  public record Synced(long own, Map<String, Long> byFollower) {}
+  public record Synced(long own, Map<String, Long> byFollower) {
+    public Optional<String> furthest() {
+      return byFollower.entrySet().stream()
+          .max(Map.Entry.comparingByValue())
+          .map(Map.Entry::getKey);
+    }
+  }
 
   public Synced synced() {
     // Both are in the order of Ratis's appenders. The second is null unless the seat leads.
@@ -202,13 +209,22 @@ public final class Seat implements AutoCloseable {
 
   /** Asks the seat with this id to stand for election at once. */
   public CompletableFuture<?> handOver(String seat) {
+    return transfer(RaftPeerId.valueOf(seat));
+  }
+
+  /** Unlike a hand-over, this is not refused during a change of members. */
+  public CompletableFuture<?> stepDown() {
+    return transfer(null);
+  }
+
+  private CompletableFuture<?> transfer(@Nullable RaftPeerId successor) {
     var request =
         new TransferLeadershipRequest(
             client,
             server.getId(),
             groupId,
             CallId.getAndIncrement(),
-            RaftPeerId.valueOf(seat),
+            successor,
             RatisSettings.LONGEST_ELECTION_TIMEOUT.toMillis());
     return ask(() -> server.transferLeadershipAsync(request));
   }

@@ -55,10 +55,11 @@ public final class Regrouping {
   private final Voter voter;
   private final Peers peers;
   private final Witnesses witnesses;
-  private final Supplier<List<String>> departed;
+  private final Supplier<Optional<CatalogHead>> firstLog;
   private long hopefulNanos = System.nanoTime();
   private long regroupedNanos = hopefulNanos;
   private int doublings;
+  private boolean nobodySeated;
   private Set<String> awaited = Set.of();
 
   public Regrouping(String name, Voter voter, Peers peers, Witnesses witnesses) {
@@ -66,13 +67,7 @@ public final class Regrouping {
     this.voter = voter;
     this.peers = peers;
     this.witnesses = witnesses;
-    this.departed =
-        Suppliers.memoize(
-            () ->
-                voter
-                    .logged()
-                    .<List<String>>map(log -> log.head().getFormerNodesList())
-                    .orElse(List.of()));
+    this.firstLog = Suppliers.memoize(() -> voter.logged().map(CatalogState::head));
   }
 
   /** Starts the first group of a new cluster. */
@@ -91,7 +86,7 @@ public final class Regrouping {
    * told this node to go on without the voters that do not answer.
    */
   public void consider(CatalogState known, boolean withoutLost) {
-    List<String> voters = known.voters();
+    List<String> voters = awaitedVoters(known);
     if (voter.isLed() || !(withoutLost || voters.contains(name))) {
       hopefulNanos = System.nanoTime();
       return;
@@ -125,10 +120,29 @@ public final class Regrouping {
     }
   }
 
+  /**
+   * The saved state may still name a voter that the log has dropped. If the best log has it, it is
+   * awaited after all.
+   */
+  private List<String> awaitedVoters(CatalogState known) {
+    if (voter.hasBeenSeated()
+        || System.nanoTime() - hopefulNanos < STUCK_AFTER.toNanos()
+        || !known.voters().contains(name)) {
+      return known.voters();
+    }
+    return firstLog
+        .get()
+        .filter(log -> log.getIndex() > known.index())
+        .map(log -> known.voters().stream().filter(log.getVotersList()::contains).toList())
+        .filter(staying -> staying.size() == known.voters().size() - 1 && staying.contains(name))
+        .orElse(known.voters());
+  }
+
   /** The log may have departures that the saved state lacks. */
   private Testimony withoutDeparted(Testimony testimony) {
     Set<String> silent = new TreeSet<>(testimony.awaited());
-    silent.removeIf(node -> departed.get().contains(node));
+    silent.removeIf(
+        node -> firstLog.get().stream().anyMatch(log -> log.getFormerNodesList().contains(node)));
     return new Testimony(silent, testimony.voters());
   }
 
@@ -156,7 +170,7 @@ public final class Regrouping {
     var group = request(known, generation);
     Duration patience = Images.patience(known.toImage());
     Map<String, Remains> frozen = new TreeMap<>();
-    Set<String> asked = new TreeSet<>(known.voters());
+    Set<String> asked = new TreeSet<>(awaitedVoters(known));
     Set<String> next = new TreeSet<>(withoutLost ? testimony.voters() : asked);
     next.add(name);
     LedgerImage best;
@@ -185,10 +199,16 @@ public final class Regrouping {
             frozen.keySet(),
             Images.patience(best.getCatalog()),
             (stub, reply) -> stub.regroup(formed, reply));
-    LOG.info(
-        "The catalog resumes at version {} with voters {}.",
-        best.getCatalog().getHead().getVersion(),
-        taken.keySet());
+    if (!taken.isEmpty()) {
+      LOG.info(
+          "The catalog resumes at version {} with voters {}.",
+          best.getCatalog().getHead().getVersion(),
+          taken.keySet());
+    } else if (!nobodySeated) {
+      LOG.warn(
+          "None of the voters {} can start a catalog log. Each needs 16 MB free.", frozen.keySet());
+    }
+    nobodySeated = taken.isEmpty();
   }
 
   private static LedgerImage recovered(

@@ -36,6 +36,6 @@ final class SlowLeader {
       return Optional.empty();
     }
     lostNanos = 0;
-    return others.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
+    return synced.furthest();
   }
 }

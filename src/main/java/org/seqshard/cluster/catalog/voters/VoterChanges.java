@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -40,6 +42,12 @@ public final class VoterChanges {
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int RECRUITING_ROUNDS = 3;
 
+  /** They take longer than Ratis waits for a new seat when it is idle. */
+  private static final int ADMISSION_MISSES = 4;
+
+  /** Every other voter calls at least once a second. */
+  private static final Duration UNCALLED = Duration.ofSeconds(8);
+
   /**
    * A lost voter with no node to replace it keeps its place this many times longer. It then counts
    * the moment it returns; dropping it only spares the next cold start from waiting for it.
@@ -49,15 +57,18 @@ public final class VoterChanges {
   private final Catalog catalog;
   private final Peers peers;
   private final Duration lostAfter;
+  private final Supplier<Duration> uncalledFor;
   private final Map<String, Long> silentSinceNanos = new HashMap<>();
   private final SlowLeader slowness = new SlowLeader();
   private volatile long settledIndex;
   private long settledNanos;
 
-  public VoterChanges(Catalog catalog, Peers peers, Duration lostAfter) {
+  public VoterChanges(
+      Catalog catalog, Peers peers, Duration lostAfter, Supplier<Duration> uncalledFor) {
     this.catalog = catalog;
     this.peers = peers;
     this.lostAfter = lostAfter;
+    this.uncalledFor = uncalledFor;
   }
 
   /** Two nodes get two voters: with one, a single lost disk would lose acknowledged versions. */
@@ -75,9 +86,16 @@ public final class VoterChanges {
   }
 
   public void step(Seat leader) {
-    Optional<String> successor = slowness.successor(leader.synced(), System.nanoTime());
+    Seat.Synced synced = leader.synced();
+    Optional<String> successor = slowness.successor(synced, System.nanoTime());
+    if (successor.isEmpty()
+        && synced.byFollower().size() > 1
+        && uncalledFor.get().compareTo(UNCALLED) > 0) {
+      // Raft only needs the leader's own calls, but commands come by calls to it.
+      successor = synced.furthest();
+    }
     if (successor.isPresent()) {
-      LOG.warn("This node's disk holds up the catalog, so it lets another lead.");
+      LOG.warn("This node's disk is slow, or nobody can call it, so it lets another lead.");
       await(leader.handOver(successor.get()));
       return;
     }
@@ -100,15 +118,43 @@ public final class VoterChanges {
     if (lost.isPresent()) {
       setVoters(leader, state, without(state.voters(), lost.get()));
     } else if (!members.equals(Set.copyOf(wanted))) {
-      await(leader.changeMembers(wanted));
-      wanted.stream()
-          .filter(seat -> !members.contains(seat))
-          .forEach(seat -> LOG.info("{} has caught up and votes.", seat.getNode()));
+      changeMembers(leader, state, wanted, Sets.difference(Set.copyOf(wanted), members));
     } else if (inLine) {
       Optional<Set<String>> next =
           silentSinceNanos.isEmpty() ? nextVoters(leader, state) : Optional.empty();
       next.ifPresentOrElse(voters -> setVoters(leader, state, voters), () -> settle(state));
     }
+  }
+
+  /**
+   * Ratis gives up on a new seat that has died only while no commands come, and until then refuses
+   * every other change. An election ends that.
+   */
+  private void changeMembers(
+      Seat leader, CatalogState state, List<SeatRecord> wanted, Set<SeatRecord> added) {
+    CompletableFuture<?> change = leader.changeMembers(wanted);
+    List<String> nodes = added.stream().map(SeatRecord::getNode).toList();
+    int misses = 0;
+    while (!endsWithin(change, Timing.CALL)) {
+      boolean alive =
+          !added.isEmpty()
+              && invite(leader, state, nodes, Timing.BRIEF_CALL).values().containsAll(added);
+      misses = alive ? 0 : misses + 1;
+      if (misses >= ADMISSION_MISSES || !leader.leads()) {
+        LOG.warn("A change of the catalog's members is stuck, so this node stops leading.");
+        await(leader.stepDown());
+        return;
+      }
+    }
+    var _ = change.join();
+    nodes.forEach(node -> LOG.info("{} has caught up and votes.", node));
+  }
+
+  private static boolean endsWithin(CompletableFuture<?> change, Duration time) {
+    return change
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   private void settle(CatalogState state) {
@@ -176,7 +222,8 @@ public final class VoterChanges {
       more.add(recruit.get());
       return Optional.of(more);
     }
-    if (voters.size() <= wanted) {
+    // With fewer voters than copies, one lost disk would take back versions.
+    if (voters.size() <= Math.max(wanted, state.settings().getMinCopies())) {
       return Optional.empty();
     }
     ToIntFunction<String> surplus =

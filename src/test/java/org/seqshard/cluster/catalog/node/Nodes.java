@@ -43,6 +43,7 @@ import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.RaftCall;
 import org.seqshard.wire.Settings;
 
 /** Catalogs with real Ratis servers, sockets and folders in one process, and ways to hurt them. */
@@ -206,6 +207,30 @@ final class Nodes implements AutoCloseable {
             return new BlackHole().interceptCall(method, limited, next);
           }
         });
+  }
+
+  /** No snapshot reaches the node. Completes once the leader has tried to send one. */
+  CompletableFuture<Void> spoilSnapshotsTo(int node) {
+    var tried = new CompletableFuture<Void>();
+    fetchFaults.put(
+        node,
+        new ClientInterceptor() {
+          @Override
+          public <Q, R> ClientCall<Q, R> interceptCall(
+              MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+            return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
+              @Override
+              public void sendMessage(Q message) {
+                if (message instanceof RaftCall call && call.hasInstallSnapshot()) {
+                  tried.complete(null);
+                } else {
+                  super.sendMessage(message);
+                }
+              }
+            };
+          }
+        });
+    return tried;
   }
 
   void heal() {

@@ -167,6 +167,40 @@ class OwnPastTest {
     }
   }
 
+  @Test
+  void voterThatTheLogHasDroppedIsNotAwaited() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.commit(0);
+      nodes.kill(nodes.all());
+      Path[] copies = {nodes.save(0), nodes.save(1)};
+      nodes.start(nodes.all());
+      await(() -> nodes.at(0).current().voters().size() == 3);
+      nodes.kill(2);
+      var drain = DrainNode.newBuilder().setNode(nodes.name(2)).setDraining(true);
+      nodes.at(0).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+      await(() -> nodes.at(0).current().voters().size() == 2);
+      nodes.commit(0);
+      nodes.kill(0, 1);
+      for (int node = 0; node < 2; node++) {
+        Files.write(
+            nodes.folder(node).resolve("state"), Files.readAllBytes(copies[node].resolve("state")));
+      }
+      nodes.start(0, 1);
+      nodes.assertAllRead(2, 0, 1);
+    }
+  }
+
+  @Test
+  void nodeAndItsCloneBothStay() throws IOException {
+    try (var nodes = new Nodes(root, 4, 3)) {
+      nodes.kill(2);
+      Files.move(nodes.save(2), nodes.folder(3));
+      nodes.start(2);
+      var _ = nodes.launch(3, false);
+      await(() -> nodes.at(0).current().nodes().size() == 4);
+    }
+  }
+
   private static void loseTheFoundersFolder(Nodes nodes) throws IOException {
     nodes.commit(1);
     nodes.kill(nodes.all());
@@ -249,6 +283,16 @@ class OwnPastTest {
       nodes.kill(nodes.all());
       nodes.rollBack(0, copy);
       nodes.takeFoundersSeeds();
+      var start = nodes.launch(0, false);
+      assertThrows(TimeoutException.class, () -> start.get(80, TimeUnit.SECONDS));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells it from a first start whose seeds are yet to be started.")
+  void leftoverCreateWithoutItsMarkDoesNotAnswer() throws IOException {
+    try (var nodes = new Nodes(root, 2)) {
+      loseTheFoundersFolder(nodes);
       var start = nodes.launch(0, false);
       assertThrows(TimeoutException.class, () -> start.get(80, TimeUnit.SECONDS));
     }

@@ -220,6 +220,60 @@ class VoterFaultsTest {
   }
 
   @Test
+  void leaderThatCanCallButCannotBeCalledIsReplaced() {
+    try (var nodes = new Nodes(root, 3)) {
+      int leader = nodes.leader();
+      int[] others = {(leader + 1) % 3, (leader + 2) % 3};
+      Arrays.stream(others).forEach(other -> nodes.cutOneWay(other, leader));
+      await(() -> Arrays.stream(others).anyMatch(other -> nodes.at(other).isLeader()));
+      assertAllRead(nodes.commit(others[0]), nodes, others);
+    }
+  }
+
+  @Test
+  void drainLeavesAsManyVotersAsCopies() {
+    try (var nodes = new Nodes(root, 4)) {
+      var catalog = nodes.at(0);
+      nodes.kill(3);
+      await(() -> catalog.downFor(nodes.name(3)).compareTo(Duration.ofSeconds(6)) > 0);
+      await(
+          () ->
+              catalog
+                  .current()
+                  .voters()
+                  .equals(IntStream.range(0, 3).mapToObj(nodes::name).sorted().toList()));
+      drain(nodes, 1, true);
+      drain(nodes, 2, true);
+      await(() -> catalog.current().voters().size() <= 2);
+      // Each change of voters waits for no more than one commit does.
+      IntStream.range(0, 5).forEach(_ -> nodes.commit(0));
+      assertEquals(2, catalog.current().voters().size());
+    }
+  }
+
+  @Test
+  void voterThatDiesWhileItIsAdmittedIsAdmittedAgainAmidCommands() {
+    try (var nodes = new Nodes(root, 3)) {
+      int leader = nodes.leader();
+      int voter = (leader + 1) % 3;
+      int other = (leader + 2) % 3;
+      nodes.kill(voter);
+      var staged = nodes.spoilSnapshotsTo(voter);
+      var _ = nodes.launch(voter, false);
+      await(staged::isDone);
+      nodes.kill(voter);
+      nodes.heal();
+
+      var _ = nodes.launch(voter, false);
+      await(
+          () -> {
+            var _ = nodes.tryCommit(other);
+            return nodes.at(voter).votes();
+          });
+    }
+  }
+
+  @Test
   void operatorsWordRecoversFromLostVoters() {
     try (var nodes = new Nodes(root, 3)) {
       long version = nodes.commit(1);

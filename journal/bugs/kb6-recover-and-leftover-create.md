@@ -1,0 +1,19 @@
+# A leftover `--create` founds a second cluster, and `--recover` uses a number again
+
+**State:** partly fixed
+
+**Test:** `OwnPastTest.leftoverCreateWaitsForItsSeeds`, `emptyClusterOfALeftoverCreateGivesWay`, `VoterFaultsTest.operatorsWordRecoversFromLostVoters`, `CatalogStateTest.numbersThatARecoveryLeftOutEndNoVersion`; what is left, `OwnPastTest.leftoverCreateWithoutItsMarkDoesNotAnswer`
+
+The manual admitted both. An independent model-run tester of the operator's tools showed them: an emptied founder answered that there were no samples, and after a recovery version 2 had another content.
+
+**Cause.** Silent seeds were taken for "no cluster". A recovery made the index leap, but not the version.
+
+**Fix of `--create`.** The plain fix is never to found while a seed is silent. It was not made: the released manual lets a founder with `--join` start first and serve, and most of the testers' scripts wait for just that. Their first start and the faulty one have the same options, folder and silence. So the difference is kept where the flag itself survives, outside the folder: a mark beside `--token-file`. With that mark, or if it cannot be written, every seed must say that it has no cluster. A token that lay in the folder is lost with it, and old clients are then refused. Besides, a cluster at version 0 with one node gives way to a caller whose cluster lists that node.
+
+**Fix of `--recover`.** Unless the logs at hand meet every majority, the samples go on as a new version, 1,000,000 higher. Retention counts versions and not numbers, so the leap ends none. The existing test of a recovery from one voter of three now expects the leap.
+
+**Script.** It exited with 1 before, with 0 of 3 checks held, and with 0 after.
+
+**Cost.** A recovery from a minority is the one case where versions do not rise by one. A founder with seeds and a token file in a read-only folder waits for its seeds.
+
+**Left.** If the mark is lost too and the token is put back, or there are no seeds, the node answers from an empty cluster until another node starts. Waiting always would close the first of these, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word. Two recoveries from the same version give the same number.

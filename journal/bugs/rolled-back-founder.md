@@ -1,0 +1,25 @@
+# A founder that is rolled back to its time alone forks the catalog
+
+**State:** partly fixed
+
+**Test:** `OwnPastTest.rolledBackFounderWaitsForItsSeeds`, `twoRolledBackVotersWaitForTheirSeeds`, `forkThatOutgrewTheRealCatalogDoesNotWin`, `forkWithVersionsOfItsOwnStopsAndKeepsThem`, `RegroupingTest`; what is left, `OwnPastTest.rolledBackFounderWithoutSeedsDoesNotAnswer`
+
+Two independent model-run testers, of the operator's tools and of durability, found it apart. A copy of the first node's folder, made before the others joined, was put back. The node answered from version 0 at once. When the others started it took them into its own Raft group, and then nobody answered.
+
+**Cause.** A restart waits for all voters, but took the list of voters from its own disk, which named itself alone.
+
+**Fix.**
+
+- Before it forms a group, a node meets its seeds and fetches any newer state. With one or two voters it waits for the seeds that its state has never listed, since so many folders may be rolled back together. The catalog remembers the last 64 nodes that left, or a shrunk cluster would wait for them.
+- Every call about the catalog carries an introduction, checked in one place, `Gate`. A node that has been alone since some index is contradicted by any node that joined after it. It then refuses everything until `Rivalry` has replaced its catalog. The leader calls a founder that is down and no longer votes, which nobody else would.
+- A fork that has made versions is not thrown away. The node stops answering and says what to do.
+
+**The same mistake elsewhere.** `Regrouping.best` let a newer group's short log hide every other log, and a deposed leader's long log beat a committed version. Both were read, not seen, and are mended. `VoterService.submit` checked no cluster; the gate now does for all calls.
+
+**Wrong turns.** The first design dropped the logs as soon as the saved state said "alone". But that file lags behind the log, so a crash just after a join would have lost versions; the log decides. The first build also waited for a moved node's own old name, which `StoredClusterTest` showed. Numbering every Raft group in the state would catch more kinds of fork, but a false alarm there stops a sound leader, so it was left.
+
+**Scripts.** Both exited with 1 before, and with 0 after, in one run each.
+
+**Cost.** A cluster of one or two voters does not restart while a `--join` node that it never listed is silent. Nodes that left before this release are not remembered. A lone node without seeds listens for 6 s, or 0.7 s with one copy.
+
+**Left.** With no seeds and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
