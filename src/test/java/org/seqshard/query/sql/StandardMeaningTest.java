@@ -164,6 +164,7 @@ class StandardMeaningTest {
           SELECT left(sample, bases), substr('abc', 0, 2), split_part('a,b', ',', contigs), trim('ab' FROM 'abcab') FROM samples => A a a c; B a a c
           SELECT 7.5 % 2, 0.3 % 0.1, mod(-7, 3), NULL % 2, abs(NULL), round(1.5, 100000000), round(25, -1) => 1.5 0.0 -1 null null 1.5 30
           SELECT (SELECT max(r.score) FROM samples WHERE sample = 'A') FROM regions r => 3.0
+          SELECT DISTINCT coalesce(a.n, b.n) FROM (SELECT count(*) AS n FROM samples) a FULL JOIN (SELECT count(*) AS n FROM samples) b ON a.n < b.n => 2
           """)
   void functionsHoldAtTheEdges(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -190,6 +191,7 @@ class StandardMeaningTest {
           SELECT sample FROM regions GROUP BY sample HAVING sample IN (SELECT sample FROM (SELECT sample, rank() OVER (ORDER BY sample) AS r FROM samples) WHERE r < 2) => A
           SELECT sample FROM regions r GROUP BY sample HAVING EXISTS (SELECT 1 FROM samples s WHERE s.contigs * 2 < count(r.chrom)) => A
           SELECT sample FROM samples ORDER BY tags, sample LIMIT 1 => B
+          SELECT count(*) FROM regions r WHERE score < ANY (SELECT r.score FROM matches a FULL JOIN matches b ON a.chrom_start = b.mismatches WHERE a.motif = 'ACGT' AND b.motif = 'ACGT' AND b.mismatches <= 1 AND r.chrom IS NULL) => 0
           SELECT sample FROM samples s WHERE EXISTS (SELECT 1 FROM regions r GROUP BY r.sample HAVING r.sample = s.sample AND count(*) > contigs) => A
           SELECT (SELECT bases + count(*) FROM regions r WHERE r.sample = s.sample) FROM samples s => 11; 33
           SELECT count(*) FROM matches m, samples s, regions r WHERE m.sample = s.sample AND r.name = 'g1' AND ((motif = 'ACGTA' AND bases = 30) OR (motif = 'GAATTC' AND r.score = 1)) => 3

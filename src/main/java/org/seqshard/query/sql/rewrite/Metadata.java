@@ -15,6 +15,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.scan.OnceRel;
 
 /** What Calcite's rules may learn about an operator. */
@@ -25,6 +26,18 @@ public final class Metadata extends RelMetadataQuery {
   @Override
   public ImmutableList<RelCollation> collations(RelNode operator) {
     return ImmutableList.of();
+  }
+
+  /**
+   * Calcite multiplies a join's sides, though a FULL or anti join can give more, and then drops a
+   * DISTINCT that it takes to have at most one row.
+   */
+  @Override
+  public @Nullable Double getMaxRowCount(RelNode vertex) {
+    return vertex.stripped() instanceof Join join
+            && (join.getJoinType() == JoinRelType.FULL || join.getJoinType() == JoinRelType.ANTI)
+        ? Double.valueOf(Double.POSITIVE_INFINITY)
+        : super.getMaxRowCount(vertex);
   }
 
   /** A join's keys carry a condition to its other side only if it is {@link Harmless} there. */

@@ -26,6 +26,10 @@ import org.seqshard.wire.Field;
 record PushFilter(Slots slots, boolean onlySearch) implements Rewrite {
   @Override
   public RelNode apply(RelNode operator) {
+    if (operator instanceof Filter filter && filter.getCondition().isAlwaysFalse()) {
+      // No scan below has its motifs any more, nor needs them.
+      return LogicalValues.createEmpty(operator.getCluster(), operator.getRowType());
+    }
     ScanView view = operator instanceof Filter ? ScanView.of(operator) : null;
     if (view == null) {
       return operator;
