@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
+import { createServer as createTlsServer } from "node:https";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import SwaggerParser from "@apidevtools/swagger-parser";
-import { demo, launcher, root, run, seqshard, succeed } from "./cluster.js";
+import { demo, launcher, root, run, scratch, seqshard, succeed } from "./cluster.js";
 
 const { url, token } = await demo();
 const cluster = { SEQSHARD_URL: url, SEQSHARD_TOKEN: token };
@@ -34,6 +36,26 @@ for (const [program, recipe] of CLIENTS) {
     }
   });
 
+  test(`${program} keeps each value as it is, with no locale and a .netrc`, async () => {
+    await writeFile(join(scratch, "netrc"), "default login anonymous password secret\n");
+    const env = { ...cluster, LC_ALL: "C", NETRC: join(scratch, "netrc") };
+    const sql = `SELECT length('α') AS n, 'a, "b"' AS text, CASE WHEN x = 1 THEN 9007199254740993 END AS big
+                 FROM (VALUES (1), (2)) t(x) ORDER BY x`;
+
+    const [, first] = (await succeed(program, [recipe, sql], env)).split("\n");
+
+    assert.equal(first, '1,"a, ""b""",9007199254740993');
+  });
+
+  // Expected to fail. Only the command line has a listener prove itself first.
+  test(`${program} still sends its token to any listener over http`, async () => {
+    const stranger = { SEQSHARD_URL: `http://127.0.0.1:${breaking.address().port}` };
+    const request = once(breaking, "request");
+    await run(program, [recipe, "SELECT 1"], { ...stranger, SEQSHARD_TOKEN: "mine" });
+
+    assert.equal((await request)[0].headers.authorization, "Bearer mine");
+  });
+
   test(`${program} raises the node's message`, async () => {
     const { code, stderr } = await run(
       program,
@@ -44,6 +66,22 @@ for (const [program, recipe] of CLIENTS) {
     assert.match(stderr, /Did you mean "lung"/);
   });
 }
+
+test("an empty SEQSHARD_CA does not turn Python's check of certificates off", async () => {
+  const [key, cert] = ["key.pem", "cert.pem"].map((name) => join(scratch, name));
+  const options = ["-x509", "-nodes", "-subj", "/CN=stranger", "-keyout", key, "-out", cert];
+  await succeed("openssl", ["req", ...options]);
+  const identity = { key: await readFile(key), cert: await readFile(cert) };
+  const stranger = createTlsServer(identity, (_, reply) => reply.end('{"columns":[],"rows":[]}'));
+  await once(stranger.listen(0, "127.0.0.1"), "listening");
+  const [python, recipe] = CLIENTS[0];
+  const env = { ...cluster, SEQSHARD_URL: `https://127.0.0.1:${stranger.address().port}` };
+
+  const { stderr } = await run(python, [recipe, "SELECT 1"], { ...env, SEQSHARD_CA: "" });
+  stranger.close();
+
+  assert.match(stderr, /CERTIFICATE_VERIFY_FAILED/);
+});
 
 for (const [program, first] of [...CLIENTS, [launcher, "query"]]) {
   test(`${program} fails on a broken transfer`, async () => {

@@ -63,6 +63,22 @@ test("a mistake gets a message and its exit code, and no stack trace", async () 
 test("SQL may start with a comment, and keeps its letters in any locale", async () => {
   const sql = "-- a comment\nSELECT 'Zoë' AS name";
   assert.equal(await succeed(launcher, ["query", sql], { LC_ALL: "C" }), "name\nZoë\n");
+  const partly = { LC_ALL: "", LANG: "C.UTF-8", LC_TIME: "xx_XX.UTF-8" };
+  assert.equal(await succeed(launcher, ["query", sql], partly), "name\nZoë\n");
+});
+
+test("SQL that is not UTF-8 is refused", async () => {
+  for (const script of ['printf "$1" | "$0" query -', '"$0" query "$(printf "$1")"']) {
+    const { code, stderr } = await run("bash", ["-c", script, launcher, "SELECT 'M\\374ller'"]);
+    assert.match(stderr, /not (in )?UTF-8/);
+    assert.equal(code, 2);
+  }
+});
+
+test("a command whose result cannot be written fails", async () => {
+  const { code, stderr } = await run("bash", ["-c", '"$0" token add ada >/dev/full', launcher]);
+  assert.match(stderr, /could not be written/);
+  assert.equal(code, 1);
 });
 
 test("only the owner can read the token and the data", async () => {

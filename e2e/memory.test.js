@@ -122,7 +122,9 @@ for (const [kind, callers, sql, search = "auto"] of KINDS) {
     assert.equal(alone.version, version, alone.outcome);
     const replies = await Promise.allSettled(
       // Most go to one gateway, and the rest load the shards through the others.
- times(callers, (caller) => ask(sql, caller, `${parameters}&timeout=8`, Math.max(0, (caller % 8) - 5))),
+      times(callers, (caller) =>
+        ask(sql, caller, `${parameters}&timeout=8`, Math.max(0, (caller % 8) - 5)),
+      ),
     );
     await assertAllLive();
     // A listing that times out half way can only break its transfer.

@@ -1,23 +1,37 @@
 # A query as a data frame. Try it: Rscript query.R 'SELECT sample, bases FROM samples'
 
 query <- function(sql) {
-  request <- curl::new_handle(copypostfields = enc2utf8(sql))
+  # With no locale, R would write each byte of a letter such as alpha as <ce>.
+  if (Encoding(sql) == "unknown" && validUTF8(sql)) Encoding(sql) <- "UTF-8"
+  request <- curl::new_handle(copypostfields = charToRaw(enc2utf8(sql)))
   curl::handle_setheaders(request, Authorization = paste("Bearer", Sys.getenv("SEQSHARD_TOKEN")))
   if (nzchar(Sys.getenv("SEQSHARD_CA"))) curl::handle_setopt(request, cainfo = Sys.getenv("SEQSHARD_CA"))
   url <- paste0(sub(",.*", "", Sys.getenv("SEQSHARD_URL")), "/v1/query?format=json")
   reply <- curl::curl_fetch_memory(url, request)
-  answer <- jsonlite::parse_json(rawConnection(reply$content)) # A transfer that broke is not JSON.
+  # A transfer that broke is not JSON.
+  answer <- jsonlite::parse_json(rawConnection(reply$content), bigint_as_char = TRUE)
   if (reply$status_code != 200) stop(answer$error$message)
-  column <- function(i) {
-    values <- lapply(answer$rows, function(row) if (is.null(row[[i]])) NA else row[[i]])
-    if (answer$columns[[i]]$type %in% c("list", "map")) values else c(logical(), unlist(values))
-  }
   names <- sapply(answer$columns, `[[`, "name")
+  column <- function(i) {
+    type <- answer$columns[[i]]$type
+    values <- lapply(answer$rows, function(row) if (is.null(row[[i]])) NA else row[[i]])
+    if (type %in% c("list", "map")) return(values)
+    if (type == "real") return(vapply(values, as.numeric, 0)) # JSON has infinity and NaN as text.
+    if (type == "integer" && any(vapply(values, is.character, NA))) {
+      warning(names[i], " is text, since R has no exact integers that large.")
+      return(vapply(values, function(v) if (is.numeric(v)) sprintf("%.0f", v) else as.character(v), ""))
+    }
+    c(logical(), unlist(values))
+  }
   list2DF(setNames(lapply(seq_along(names), column), names))
 }
 
 if (sys.nframe() == 0) {
   frame <- query(commandArgs(TRUE))
-  for (name in names(Filter(is.list, frame))) frame[[name]] <- vapply(frame[[name]], paste, "", collapse = ";")
-  write.csv(frame, row.names = FALSE, quote = FALSE)
+  cells <- function(values) {
+    text <- if (is.list(values)) vapply(values, paste, "", collapse = ";") else paste(values)
+    ifelse(grepl('[",\r\n]', text), paste0('"', gsub('"', '""', text), '"'), text)
+  }
+  rows <- do.call(paste, c(unname(lapply(frame, cells)), sep = ","))
+  writeLines(c(paste(cells(names(frame)), collapse = ","), rows), useBytes = TRUE)
 }

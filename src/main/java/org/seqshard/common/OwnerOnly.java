@@ -23,6 +23,8 @@ public final class OwnerOnly {
   private static final FileAttribute<Set<PosixFilePermission>> FILE = permitting("rw-------");
   private static final FileAttribute<Set<PosixFilePermission>> FOLDER = permitting("rwx------");
 
+  private static final Set<String> PUT_THERE_FIRST = Set.of("secret", "token", "lost+found");
+
   private OwnerOnly() {}
 
   private static FileAttribute<Set<PosixFilePermission>> permitting(String mode) {
@@ -32,6 +34,18 @@ public final class OwnerOnly {
   /** Makes the folder and its parents, where they are missing. */
   public static Path folder(Path folder) throws IOException {
     return Files.createDirectories(folder, FOLDER);
+  }
+
+  /** Also closes one that was just made for this purpose, but none with other things in it. */
+  public static Path ownFolder(Path folder) throws IOException {
+    try (var entries = Files.list(folder(folder))) {
+      boolean unused =
+          entries.allMatch(entry -> PUT_THERE_FIRST.contains(String.valueOf(entry.getFileName())));
+      if (unused && Files.getOwner(folder).getName().equals(System.getProperty("user.name"))) {
+        Files.setPosixFilePermissions(folder, FOLDER.value());
+      }
+    }
+    return folder;
   }
 
   public static FileChannel open(Path file) throws IOException {

@@ -16,7 +16,7 @@ public final class FolderLock implements Closeable {
 
   /** Makes the folder if it is missing. Waits a while, as a killed holder takes time to go. */
   public FolderLock(Path folder, Duration patience) throws IOException {
-    file = OwnerOnly.open(OwnerOnly.folder(folder).resolve("lock"));
+    file = OwnerOnly.open(OwnerOnly.ownFolder(folder).resolve("lock"));
     if (!Patience.await(patience, () -> file.tryLock() != null)) {
       file.close();
       throw new SeqshardException(

@@ -34,24 +34,17 @@ import org.seqshard.common.columns.RowBatch;
 final class ArrowWriter implements BatchWriter {
   private static final Function<List<String>, byte[][]> UTF8 = ArrowWriter::utf8;
 
-  /**
-   * Readers take a stream that stops between messages for a whole one, so a failed stream stops
-   * inside a message: a continuation mark, a length of 8, and 1 byte.
-   */
-  private static final byte[] BROKEN_MESSAGE = {-1, -1, -1, -1, 8, 0, 0, 0, 0};
-
   private final BufferAllocator memory = new RootAllocator();
   private final VectorSchemaRoot vectors;
   private final ArrowStreamWriter stream;
-  private final OutputStream out;
-  private boolean finished;
+  private final UnalignedStream out;
 
   ArrowWriter(List<Heading> headings, OutputStream out) {
-    this.out = out;
+    this.out = new UnalignedStream(out);
     vectors =
         VectorSchemaRoot.create(
             new Schema(headings.stream().map(ArrowWriter::field).toList()), memory);
-    stream = new ArrowStreamWriter(vectors, null, out);
+    stream = new ArrowStreamWriter(vectors, null, this.out);
   }
 
   private static Field field(Heading heading) {
@@ -136,15 +129,12 @@ final class ArrowWriter implements BatchWriter {
   @Override
   public void finish(long rows) throws IOException {
     stream.end();
-    finished = true;
+    out.finish();
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     vectors.close();
     memory.close();
-    if (!finished) {
-      out.write(BROKEN_MESSAGE);
-    }
   }
 }

@@ -1,6 +1,7 @@
 package org.seqshard.formats.output;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,9 +31,9 @@ record BedColumns(
   private static final Set<ColumnType> NUMBERS = Set.of(ColumnType.INTEGER, ColumnType.REAL);
 
   static BedColumns of(List<Heading> headings) {
-    int chrom = headings.indexOf(new Heading("chrom", ColumnType.TEXT));
-    int start = headings.indexOf(new Heading("chrom_start", ColumnType.INTEGER));
-    int end = headings.indexOf(new Heading("chrom_end", ColumnType.INTEGER));
+    int chrom = place(headings, "chrom", ColumnType.TEXT);
+    int start = place(headings, "chrom_start", ColumnType.INTEGER);
+    int end = place(headings, "chrom_end", ColumnType.INTEGER);
     int strand = headings.indexOf(new Heading("strand", ColumnType.TEXT));
     int locus = headings.stream().map(Heading::type).toList().indexOf(ColumnType.LOCUS);
     if (locus < 0 && (chrom < 0 || start < 0 || end < 0)) {
@@ -52,5 +53,16 @@ record BedColumns(
         IntStream.range(0, names.size()).filter(i -> !placed.contains(i)).boxed().toList();
     boolean raw = score >= 0 && names.get(score).equals(RAW_SCORE);
     return new BedColumns(chrom, start, end, locus, name, score, raw, strand);
+  }
+
+  private static int place(List<Heading> headings, String name, ColumnType type) {
+    int column = headings.stream().map(Heading::name).toList().indexOf(name);
+    if (column >= 0 && headings.get(column).type() != type) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY,
+          "BED needs %s as %s. Cast it, or give it another name."
+              .formatted(name, type.name().toLowerCase(Locale.ROOT)));
+    }
+    return column;
   }
 }

@@ -69,6 +69,10 @@ final class BedWriter implements BatchWriter {
   }
 
   private void writePlace(String chrom, long start, long end) throws IOException {
+    if (chrom.isBlank()) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY, "BED cannot hold a row whose chrom is empty. Filter those out.");
+    }
     if (start < 0 || end < start) {
       throw new SeqshardException(
           ErrorCode.BAD_QUERY,

@@ -3,6 +3,7 @@ package org.seqshard.formats.output;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,8 @@ final class CellText {
       case List<?> list -> list.stream().map(CellText::of).collect(joining(","));
       case Map<?, ?> map ->
           map.entrySet().stream()
+              .sorted(Comparator.comparing(pair -> of(pair.getKey())))
               .map(pair -> escape(of(pair.getKey())) + "=" + escape(of(pair.getValue())))
-              .sorted()
               .collect(joining(";"));
       default -> value.toString();
     };

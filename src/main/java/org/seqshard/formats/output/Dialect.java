@@ -31,7 +31,8 @@ enum Dialect {
           .addEscape('\r', "\\r")
           .build();
 
-  private static final Pattern STRAND_OR_NUMBER = Pattern.compile("[-+][0-9.]*+([eE][-+]?\\d+)?");
+  private static final Pattern STRAND_OR_NUMBER =
+      Pattern.compile("[-+]((\\d++\\.?+\\d*+|\\.\\d++)([eE][-+]?\\d++)?)?");
 
   final byte separator;
 

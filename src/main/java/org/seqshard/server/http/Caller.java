@@ -6,10 +6,11 @@ import org.seqshard.common.SeqshardException;
 /**
  * Who sent a request, and with what rights.
  *
+ * @param epoch that of the catalog's state in which the token was found
  * @param confirmed false if the node had no majority to ask, so the token may have been revoked
  */
-public record Caller(String name, Access access, boolean confirmed) {
-  static final Caller ANYONE = new Caller("", Access.ANYONE, true);
+public record Caller(String name, Access access, boolean confirmed, long epoch) {
+  static final Caller ANYONE = new Caller("", Access.ANYONE, true, 0);
 
   /** Or else a call that outlasted the outage would be served to a revoked token. */
   public void requireConfirmed() {

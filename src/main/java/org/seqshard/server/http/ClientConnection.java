@@ -14,11 +14,14 @@ import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.security.Principal;
 import java.security.cert.Certificate;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,8 +144,14 @@ final class ClientConnection implements ConnectionContext {
     }
     try {
       var ahead = takeReadAhead();
-      return ahead == null ? serverSocket().get() : ahead.get();
-    } catch (UncheckedIOException | InterruptedException | ExecutionException e) {
+      Duration silence = listenerContext().config().connectionOptions().readTimeout();
+      return ahead == null
+          ? serverSocket().get()
+          : ahead.get(silence.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (UncheckedIOException
+        | InterruptedException
+        | ExecutionException
+        | TimeoutException e) {
       ended = true;
       throw new ServerConnectionException("The connection ended.", e);
     }

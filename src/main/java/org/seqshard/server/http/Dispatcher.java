@@ -68,7 +68,7 @@ final class Dispatcher implements Handler {
             ErrorCode.NOT_FOUND,
             "There is no such call." + Suggestion.didYouMean(name, routes.keySet()));
       }
-      authorize(route, request, exchange);
+      exchange.authorizeBy(() -> authorize(route, request, exchange));
       route.handler().handle(exchange);
     } catch (Exception | Error e) {
       failure = Failures.explain(e);
@@ -76,7 +76,9 @@ final class Dispatcher implements Handler {
       exchange.end();
       open.remove(exchange);
     }
-    if (route != null && route.access() != Access.ANYONE) {
+    // Over plain HTTP the command line's token is refused at its greeting.
+    boolean refused = failure != null && failure.code() == ErrorCode.UNAUTHENTICATED;
+    if (route != null && (route.access() != Access.ANYONE || refused)) {
       record(name, request, exchange, failure);
     }
     if (failure != null) {

@@ -17,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Exchange {
   private final Map<String, Object> notes = new LinkedHashMap<>();
   private final long startNanos = System.nanoTime();
   private Caller caller = Caller.ANYONE;
+  private Runnable authorization = () -> {};
   private @Nullable InputStream body;
   private volatile @Nullable ReplyStream reply;
   private volatile @Nullable Duration timeout;
@@ -62,6 +65,19 @@ public final class Exchange {
 
   public Caller caller() {
     return caller;
+  }
+
+  void authorizeBy(Runnable check) {
+    authorization = check;
+    check.run();
+  }
+
+  /**
+   * Judges the token again. A client decides how long its request takes to arrive, so a call that
+   * has waited for anything does this before it takes effect.
+   */
+  public void authorizeAgain() {
+    authorization.run();
   }
 
   void setCaller(Caller caller) {
@@ -93,6 +109,17 @@ public final class Exchange {
         .sorted()
         .collect(
             joining("&", request.prologue().method().text() + request.path().path() + "?", ""));
+  }
+
+  /** Or a misspelt one, such as that of a version, would change the answer in silence. */
+  public void refuseParametersBut(Set<String> known) {
+    for (String name : request.query().names()) {
+      if (!name.isEmpty() && !known.contains(name)) {
+        throw badInput(
+            "This call has no parameter \"%s\", only %s."
+                .formatted(abridge(name), String.join(", ", new TreeSet<>(known))));
+      }
+    }
   }
 
   public String required(String name) {
@@ -144,9 +171,14 @@ public final class Exchange {
     return body.readNBytes(Math.clamp(bodyBytes().orElse(bytes) + 1, 1, bytes));
   }
 
-  /** The body, or what {@link #startOfBody} left of it. */
+  /** The body, or what {@link #startOfBody} left of it, if the token still holds by then. */
   public byte[] body() throws IOException {
-    return startOfBody(LARGEST_BODY_BYTES + 1);
+    boolean waits = !bodyRead;
+    byte[] rest = startOfBody(LARGEST_BODY_BYTES + 1);
+    if (waits) {
+      authorizeAgain();
+    }
+    return rest;
   }
 
   public <T> T json(Class<T> type) throws IOException {

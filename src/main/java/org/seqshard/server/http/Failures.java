@@ -1,9 +1,12 @@
 package org.seqshard.server.http;
 
 import com.google.common.base.Throwables;
+import io.helidon.http.DirectHandler;
 import io.helidon.http.HeaderNames;
 import io.helidon.http.HeaderValues;
+import io.helidon.http.Status;
 import io.helidon.webserver.CloseConnectionException;
+import io.helidon.webserver.http.DirectHandlers;
 import io.helidon.webserver.http.ServerResponse;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -36,6 +39,37 @@ final class Failures {
         ErrorCode.INTERNAL, "The node failed unexpectedly. Its log has the details.", thrown);
   }
 
+  /** For requests that Helidon cannot read, and so hands to no route. */
+  static DirectHandlers beforeRouting() {
+    DirectHandler handler =
+        (_, _, status, _, _) -> {
+          var failure =
+              status.code() == Status.BAD_REQUEST_400.code()
+                  ? new SeqshardException(
+                      ErrorCode.BAD_INPUT,
+                      "The request is not valid HTTP. Percent-encode characters such as | in a URL.")
+                  : new SeqshardException(
+                      ErrorCode.TOO_LARGE, "The URL or the headers are over their limit.");
+          return DirectHandler.TransportResponse.builder()
+              .status(status)
+              .header(HeaderValues.CONTENT_TYPE_JSON)
+              .keepAlive(false)
+              .entity(json(failure))
+              .build();
+        };
+    return DirectHandlers.builder()
+        .addHandler(DirectHandler.EventType.BAD_REQUEST, handler)
+        .build();
+  }
+
+  private static byte[] json(SeqshardException failure) {
+    Map<String, Object> error = new LinkedHashMap<>();
+    error.put("code", failure.code());
+    error.put("message", failure.getMessage());
+    error.putAll(failure.details());
+    return Json.write(Map.of("error", error));
+  }
+
   static void send(SeqshardException failure, Exchange exchange, ServerResponse response) {
     if (exchange.replyStarted()) {
       throw new CloseConnectionException("Only a broken transfer can still tell of the failure.");
@@ -48,14 +82,10 @@ final class Failures {
       case UNAUTHENTICATED -> response.header(HeaderNames.WWW_AUTHENTICATE, "Bearer");
       default -> {}
     }
-    Map<String, Object> error = new LinkedHashMap<>();
-    error.put("code", failure.code());
-    error.put("message", failure.getMessage());
-    error.putAll(failure.details());
     response
         .status(failure.code().httpStatus())
         .header(HeaderValues.CONTENT_TYPE_JSON)
-        .send(Json.write(Map.of("error", error)));
+        .send(json(failure));
     if (!exchange.bodyRead()) {
       boolean uploading = exchange.caller().access() == Access.ADMIN;
       ClientConnection.ofThisThread().discard(uploading ? Long.MAX_VALUE : DISCARDED_BYTES);

@@ -5,33 +5,44 @@ import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Chores;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's HTTP port. */
 public final class HttpService implements AutoCloseable {
   private static final int CONNECTIONS = 4096;
   private static final long AUDIT_FILE_BYTES = 64 << 20;
   private static final Duration TICK = Duration.ofMillis(200);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpService.class);
+  private static final Duration PORT_CHECK = Duration.ofSeconds(2);
   private static final Duration RENEWAL = Duration.ofHours(1);
 
   private final InetSocketAddress address;
   private final AuditLog audit;
   private final Dispatcher dispatcher;
-  private final WebServer server;
+  private final IntFunction<WebServer> serverAt;
+  private volatile WebServer server;
   private final Chores chores = new Chores(Chores.STEADY_CLOCK);
   private boolean closed;
+
+  /** 0 until it has been opened. */
+  private int openedPort;
 
   /**
    * Where to listen, what issues certificates if over TLS, and how long a read waits for a client.
@@ -58,10 +69,23 @@ public final class HttpService implements AutoCloseable {
     dispatcher = new Dispatcher(routes, callers, audit, meters);
     FunctionCounter.builder("seqshard.audit.lost.lines", audit, AuditLog::lostLines)
         .register(meters);
+    address = port.address;
+    serverAt = number -> server(port, number, dispatcher);
+    server = serverAt.apply(address.getPort());
+    chores.repeat("watching requests", TICK, this::inspectExchanges);
+    chores.repeat("writing the audit log", TICK, audit::flush);
+    chores.repeat("keeping its clients' port open", PORT_CHECK, this::reopenIfShut);
+    if (port.tls != null) {
+      renewHourly(port.tls);
+    }
+  }
+
+  private static WebServer server(Port port, int number, Dispatcher dispatcher) {
     var config =
         WebServer.builder()
             .address(port.address.getAddress())
-            .port(port.address.getPort())
+            .port(number)
+            .directHandlers(Failures.beforeRouting())
             .shutdownHook(false)
             .maxTcpConnections(mostConnections())
             // Helidon's NIO sockets have no read timeout, and write 8 KB at a time.
@@ -73,16 +97,29 @@ public final class HttpService implements AutoCloseable {
     if (port.tls != null) {
       config.tls(port.tls.get());
     }
-    address = port.address;
-    server = config.build();
-    chores.repeat("watching requests", TICK, this::inspectExchanges);
-    chores.repeat("writing the audit log", TICK, audit::flush);
-    if (port.tls != null) {
-      renewHourly(port.tls);
-    }
+    return config.build();
   }
 
-  /** Helidon shuts its port for good if it cannot accept, as when no file can be opened. */
+  /**
+   * Helidon shuts its port if it once cannot accept, as when no file can be opened, and goes on
+   * saying that it runs. Only a port that is shut can be bound.
+   */
+  private synchronized void reopenIfShut() {
+    if (closed || openedPort == 0) {
+      return;
+    }
+    try (var probe = new ServerSocket()) {
+      probe.bind(new InetSocketAddress(address.getAddress(), openedPort));
+    } catch (IOException _) {
+      return;
+    }
+    LOG.warn("The clients' port has shut, and is opened again.");
+    server.stop();
+    server = serverAt.apply(openedPort);
+    open();
+  }
+
+  /** Leaves half of the descriptors to files and other nodes. */
   private static int mostConnections() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         ? (int) Math.min(CONNECTIONS, system.getMaxFileDescriptorCount() / 2)
@@ -97,6 +134,7 @@ public final class HttpService implements AutoCloseable {
           "Cannot listen on %s:%d. Is the port in use?"
               .formatted(address.getHostString(), address.getPort()));
     }
+    openedPort = closed ? 0 : server.port();
   }
 
   /** Later connections get a fresh certificate, so none runs out however long the node runs. */

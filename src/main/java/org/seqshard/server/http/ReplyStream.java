@@ -81,7 +81,12 @@ final class ReplyStream extends OutputStream {
     if (!started) {
       beforeStreaming.run();
     }
-    toSocket(() -> chunks().write(source, from, length));
+    toSocket(
+        () -> {
+          chunks().write(source, from, length);
+          // Helidon holds the first chunk back, status and all, in case it is the only one.
+          chunks().flush();
+        });
   }
 
   private OutputStream chunks() {

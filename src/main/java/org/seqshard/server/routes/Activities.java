@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Calls;
@@ -21,6 +22,9 @@ import org.seqshard.wire.QueryCancellation;
 
 /** Tells other nodes what this one is doing, and asks them. */
 public final class Activities extends ActivityGrpc.ActivityImplBase {
+
+  /** Added to each query's number, which starts again in every run of the node. */
+  private final long firstId = ThreadLocalRandom.current().nextLong(1L << 40);
 
   private final Catalog catalog;
   private final Peers peers;
@@ -68,7 +72,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
         reply,
         () -> {
           admission
-              .ticket(request.getId())
+              .ticket(request.getId() - firstId)
               .filter(ticket -> request.getAdmin() || ticket.user().equals(request.getUser()))
               .orElseThrow(Activities::noSuchQuery)
               .cancellation()
@@ -88,7 +92,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
     for (LaneTicket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()
-          .setId(ticket.id())
+          .setId(firstId + ticket.id())
           .setUser(ticket.user())
           .setState(ticket.state())
           .setMillis(ticket.age().toMillis())

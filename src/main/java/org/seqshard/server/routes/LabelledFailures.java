@@ -2,6 +2,9 @@ package org.seqshard.server.routes;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -13,10 +16,26 @@ import org.seqshard.server.http.Route;
 
 /** Keeps why labelled queries failed, since a transfer that has begun can only break. */
 final class LabelledFailures {
-  private record Label(String user, String text) {}
+  private static final Duration KEPT_FOR = Duration.ofMinutes(10);
 
-  private final Cache<Label, Map<String, Object>> failures =
-      Caffeine.newBuilder().maximumSize(500).expireAfterWrite(Duration.ofMinutes(10)).build();
+  /** Some 500 usual messages. Each user has that, so nobody's failures push out another's. */
+  private static final int CHARS_A_USER = 128 << 10;
+
+  private static final int CHARS_OF_AN_ENTRY = 128;
+
+  private record Failure(ErrorCode code, String message) {}
+
+  private final LoadingCache<String, Cache<HashCode, Failure>> byUser =
+      Caffeine.newBuilder()
+          .expireAfterAccess(KEPT_FOR)
+          .build(
+              _ ->
+                  Caffeine.newBuilder()
+                      .maximumWeight(CHARS_A_USER)
+                      .<HashCode, Failure>weigher(
+                          (_, failure) -> CHARS_OF_AN_ENTRY + failure.message.length())
+                      .expireAfterWrite(KEPT_FOR)
+                      .build());
 
   Route route() {
     return Route.get("/v1/query/failure", Access.READER, this::tell).evenWithoutQuorum();
@@ -28,9 +47,8 @@ final class LabelledFailures {
         query.handle(exchange);
       } catch (SeqshardException e) {
         if (exchange.parameter("label").isPresent()) {
-          failures.put(
-              label(exchange),
-              Map.of("code", e.code(), "message", Exchange.abridge(e.getMessage())));
+          failures(exchange)
+              .put(label(exchange), new Failure(e.code(), Exchange.abridge(e.getMessage())));
         }
         throw e;
       }
@@ -38,15 +56,19 @@ final class LabelledFailures {
   }
 
   private void tell(Exchange exchange) throws IOException {
-    Map<String, Object> failure = failures.getIfPresent(label(exchange));
+    Failure failure = failures(exchange).getIfPresent(label(exchange));
     if (failure == null) {
       throw new SeqshardException(
           ErrorCode.NOT_FOUND, "No query of yours with this label has failed here lately.");
     }
-    exchange.sendJson(failure);
+    exchange.sendJson(Map.of("code", failure.code, "message", failure.message));
   }
 
-  private static Label label(Exchange exchange) {
-    return new Label(exchange.caller().name(), Exchange.abridge(exchange.required("label")));
+  private Cache<HashCode, Failure> failures(Exchange exchange) {
+    return byUser.get(exchange.caller().name());
+  }
+
+  private static HashCode label(Exchange exchange) {
+    return Hashing.sha256().hashUnencodedChars(exchange.required("label"));
   }
 }

@@ -1,16 +1,13 @@
 package org.seqshard.server.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Enums;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -39,6 +36,8 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private static final long USUAL_TIMEOUT_SECONDS = 600;
   private static final long LONGEST_TIMEOUT_SECONDS = 86_400;
   private static final int LIGHT_BODY_BYTES = 64 << 10;
+  private static final Set<String> PARAMETERS =
+      Set.of("format", "version", "timeout", "search", "label");
 
   /** As bytes and as text while it is decoded, and then as text and as the values in it. */
   private static final int COPIES_OF_A_BODY = 4;
@@ -55,6 +54,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     Foreground.seen();
     // A body of 16 MiB is read only by a query that has a heavy place.
     byte[] start = exchange.startOfBody(LIGHT_BODY_BYTES);
+    exchange.refuseParametersBut(PARAMETERS);
     OutputFormat format = OutputFormat.named(exchange.parameter("format").orElse("tsv"));
     Search search = exchange.parameter("search").map(QueryRoute::search).orElse(Search.AUTO);
     exchange.setTimeout(
@@ -94,12 +94,27 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private StateHold hold(Exchange exchange) {
     try {
       exchange.caller().requireConfirmed();
-      return catalog.hold();
+      StateHold hold = catalog.hold();
+      try {
+        requireToken(exchange, hold.state());
+      } catch (RuntimeException e) {
+        hold.close();
+        throw e;
+      }
+      return hold;
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.NO_QUORUM) {
         engines.gateway().requireReachable(catalog.current(), exchange.age());
       }
       throw e;
+    }
+  }
+
+  /** Users change only with the epoch, so most queries need no second look. */
+  private static void requireToken(Exchange exchange, CatalogState state) {
+    if (state.epoch() > exchange.caller().epoch()) {
+      exchange.authorizeAgain();
+      exchange.caller().requireConfirmed();
     }
   }
 
@@ -124,12 +139,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
 
   /** No SQL starts with a brace, so the body tells its own form whatever its Content-Type. */
   private static Query parse(byte[] body) {
-    String text;
-    try {
-      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(body)).toString();
-    } catch (CharacterCodingException _) {
-      throw bad("The query is not in UTF-8.");
-    }
+    String text = Query.decode(body);
     if (!text.stripLeading().startsWith("{")) {
       return Query.of(text);
     }

@@ -1,11 +1,14 @@
 package org.seqshard.server.routes;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.server.http.Access;
@@ -17,6 +20,9 @@ import org.seqshard.upkeep.ClusterCheck;
 /** Check, backup and restore. */
 public record UpkeepRoutes(
     ClusterCheck check, Backups backups, Runnable awaitMigration, ChangeCalls changes) {
+  /** Less than a revocation takes to return. */
+  private static final Duration TOKEN_CHECKED_EVERY = Duration.ofMillis(100);
+
   /** Names the files that the client has already. */
   public record BackupRequest(@Nullable Set<String> have) {}
 
@@ -37,7 +43,18 @@ public record UpkeepRoutes(
   }
 
   private void restore(Exchange exchange) throws IOException {
-    InputStream body = exchange.bodyStream(Long.MAX_VALUE);
+    InputStream body =
+        new ProxyInputStream(exchange.bodyStream(Long.MAX_VALUE)) {
+          private final Stopwatch sinceCheck = Stopwatch.createStarted();
+
+          @Override
+          protected void afterRead(int bytes) {
+            if (sinceCheck.elapsed().compareTo(TOKEN_CHECKED_EVERY) > 0) {
+              exchange.authorizeAgain();
+              sinceCheck.reset().start();
+            }
+          }
+        };
     exchange.sendJson(changes.makeFromStream(exchange, open -> restore(body, open)));
   }
 

@@ -44,7 +44,8 @@ public record UserRoutes(Catalog catalog) {
   }
 
   public Caller caller(String token) {
-    return find((state, sure) -> state.userWithToken(token).map(user -> asCaller(user, sure)));
+    return find(
+        (state, sure) -> state.userWithToken(token).map(user -> asCaller(user, sure, state)));
   }
 
   /** For the node that has this URL. */
@@ -70,7 +71,8 @@ public record UserRoutes(Catalog catalog) {
     try (StateHold newest = catalog.hold()) {
       found = lookUp.apply(newest.state(), true);
     } catch (SeqshardException outOfTouch) {
-      found = lookUp.apply(catalog.current(), false);
+      // The token may be newer than what it knows.
+      return lookUp.apply(catalog.current(), false).orElseThrow(() -> outOfTouch);
     }
     return found.orElseThrow(
         () ->
@@ -79,8 +81,9 @@ public record UserRoutes(Catalog catalog) {
                 "This cluster does not know the token. It may have been revoked."));
   }
 
-  private static Caller asCaller(UserRecord user, boolean confirmed) {
-    return new Caller(user.getName(), Access.valueOf(user.getRole().name()), confirmed);
+  private static Caller asCaller(UserRecord user, boolean confirmed, CatalogState state) {
+    return new Caller(
+        user.getName(), Access.valueOf(user.getRole().name()), confirmed, state.epoch());
   }
 
   private void list(Exchange exchange) throws IOException {

@@ -1,6 +1,9 @@
 package org.seqshard.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -62,11 +65,32 @@ public final class Main {
   boolean version;
 
   public static void main(String[] args) {
-    System.exit(run(args));
+    var out = new Terminal.Watched();
+    System.setOut(new PrintStream(out, true, UTF_8));
+    int exitCode = run(args);
+    System.out.flush();
+    System.exit(
+        exitCode == ExitCode.OK ? out.failure().map(Main::unwritten).orElse(exitCode) : exitCode);
+  }
+
+  private static int unwritten(IOException failure) {
+    return isClosedPipe(failure)
+        ? ExitCode.OUTPUT_CLOSED
+        : say(
+            "The command was carried out, but its result could not be written: "
+                + failure.getMessage(),
+            ExitCode.FAILED);
+  }
+
+  private static boolean isClosedPipe(IOException failure) {
+    return "Broken pipe".equals(failure.getMessage());
   }
 
   /** Runs a command and returns its exit code. */
   public static int run(String... args) {
+    if (Arrays.stream(args).anyMatch(argument -> argument.contains("\ufffd"))) {
+      return say("An argument is not UTF-8 text. Set the terminal to UTF-8.", ExitCode.BAD_REQUEST);
+    }
     // Describing a command to picocli takes time, so only the one that is named is described.
     List<Class<?>> named =
         COMMANDS.stream()
@@ -123,7 +147,7 @@ public final class Main {
       case NoSuchFileException e ->
           say(e.getFile() + ": no such file or folder.", ExitCode.BAD_REQUEST);
       case AccessDeniedException e -> say(e.getFile() + ": permission denied.", ExitCode.FAILED);
-      case IOException e when "Broken pipe".equals(e.getMessage()) -> ExitCode.OUTPUT_CLOSED;
+      case IOException e when isClosedPipe(e) -> ExitCode.OUTPUT_CLOSED;
       case IOException e -> say(e.toString(), ExitCode.FAILED);
       default -> throw failure;
     };

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.formats.output.OutputFormat;
+import org.seqshard.formats.output.UnalignedStream;
 import org.seqshard.formats.sheet.MotifFile;
 import org.seqshard.server.routes.QueryBody;
 import org.seqshard.tools.client.Answer;
@@ -78,7 +80,14 @@ final class QueryCommand implements Callable<Integer> {
   static void print(Client client, Call query) throws IOException {
     long start = System.nanoTime();
     Answer answer = client.send(query);
-    answer.copyTo(Terminal.results());
+    if (answer.hasType(OutputFormat.ARROW.contentType())) {
+      // A node that dies may leave off at any byte.
+      var out = new UnalignedStream(Terminal.results());
+      answer.copyTo(out);
+      out.finish();
+    } else {
+      answer.copyTo(Terminal.results());
+    }
     if (Terminal.present()) {
       System.err.printf(
           "version %d, %.3f s%n", answer.version(), (System.nanoTime() - start) / 1e9);

@@ -1,13 +1,12 @@
 package org.seqshard.tools.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.formats.output.OutputFormat;
 import org.seqshard.formats.sheet.MotifFile;
+import org.seqshard.query.sql.Query;
 import picocli.CommandLine.Option;
 
 /** What a query takes, whoever answers it. */
@@ -33,6 +32,6 @@ final class QueryOptions {
   }
 
   static String sql(String argument) throws IOException {
-    return argument.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : argument;
+    return argument.equals("-") ? Query.decode(System.in.readAllBytes()) : argument;
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jline.reader.Candidate;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
@@ -29,6 +30,8 @@ import org.seqshard.tools.client.Client;
 /** Reads and runs queries one after another, with history and completion. */
 record SqlShell(Client client, Function<String, Call> callFor) {
   private static final Set<String> FAREWELLS = Set.of("exit", "quit", "\\q");
+  private static final Pattern QUOTE_OR_COMMENT =
+      Pattern.compile("(?s)'[^']*+'?|\"[^\"]*+\"?|(--[^\r\n]*+|/\\*.*?\\*/)|/\\*.*");
   private static final String WORDS =
       """
       SELECT DISTINCT FROM WHERE AND OR NOT IN JOIN LEFT ON USING GROUP BY HAVING ORDER DESC LIMIT
@@ -96,6 +99,15 @@ record SqlShell(Client client, Function<String, Call> callFor) {
     return FAREWELLS.contains(text.replace(";", "").strip().toLowerCase(Locale.ROOT));
   }
 
+  /** Whether the last thing outside quotes and comments is a semicolon. */
+  static boolean endsQuery(String text) {
+    return QUOTE_OR_COMMENT
+        .matcher(text)
+        .replaceAll(found -> found.group(1) == null ? "x" : " ")
+        .strip()
+        .endsWith(";");
+  }
+
   /** Takes lines until one ends in a semicolon, and splits words where SQL does. */
   private static final class UntilSemicolon extends DefaultParser {
     UntilSemicolon() {
@@ -110,7 +122,7 @@ record SqlShell(Client client, Function<String, Call> callFor) {
 
     @Override
     public ParsedLine parse(String line, int cursor, Parser.ParseContext context) {
-      boolean whole = line.isBlank() || line.strip().endsWith(";") || isFarewell(line);
+      boolean whole = line.isBlank() || endsQuery(line) || isFarewell(line);
       if (context == Parser.ParseContext.ACCEPT_LINE && !whole) {
         throw new EOFError(-1, cursor, "no semicolon yet");
       }

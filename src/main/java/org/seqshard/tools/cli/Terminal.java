@@ -6,7 +6,10 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.commons.io.output.ProxyOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.common.columns.Heading;
@@ -37,6 +40,25 @@ final class Terminal {
   /** Standard output as a stream that throws when it fails, which System.out does not. */
   static OutputStream results() {
     return new FileOutputStream(FileDescriptor.out);
+  }
+
+  /** Standard output for System.out, which swallows the failure that this keeps. */
+  static final class Watched extends ProxyOutputStream {
+    private volatile @Nullable IOException failure;
+
+    Watched() {
+      super(results());
+    }
+
+    @Override
+    protected void handleIOException(IOException e) throws IOException {
+      failure = e;
+      throw e;
+    }
+
+    Optional<IOException> failure() {
+      return Optional.ofNullable(failure);
+    }
   }
 
   /** Prints rows in the same way as a query's. */

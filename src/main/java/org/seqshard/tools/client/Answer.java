@@ -2,12 +2,18 @@ package org.seqshard.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedReader;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IOConsumer;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
@@ -18,9 +24,23 @@ import org.seqshard.common.SeqshardException;
 public final class Answer implements AutoCloseable {
   private final URI node;
   private final HttpResponse<InputStream> response;
+  private final InputStream body;
   private final Runnable onClose;
 
-  Answer(URI node, HttpResponse<InputStream> response, Runnable onClose) {
+  /** Each read is limited until the action that the supplier gave for it is run. */
+  Answer(URI node, HttpResponse<InputStream> response, Supplier<Runnable> limit, Runnable onClose) {
+    this.body =
+        new FilterInputStream(response.body()) {
+          @Override
+          public int read(byte[] into, int from, int length) throws IOException {
+            Runnable unlimit = limit.get();
+            try {
+              return in.read(into, from, length);
+            } finally {
+              unlimit.run();
+            }
+          }
+        };
     this.node = node;
     this.response = response;
     this.onClose = onClose;
@@ -33,7 +53,7 @@ public final class Answer implements AutoCloseable {
 
   /** The body as a stream, which throws IOException if the transfer breaks. */
   public InputStream body() {
-    return response.body();
+    return body;
   }
 
   public byte[] bytes() {
@@ -67,6 +87,28 @@ public final class Answer implements AutoCloseable {
       for (int length = read(buffer); length >= 0; length = read(buffer)) {
         out.write(buffer, 0, length);
       }
+    }
+  }
+
+  public boolean hasType(String contentType) {
+    return response.headers().allValues("Content-Type").contains(contentType);
+  }
+
+  /** An IOException is the action's. */
+  public void forEachLine(IOConsumer<String> action) throws IOException {
+    try (this) {
+      var lines = new BufferedReader(new InputStreamReader(body(), UTF_8));
+      for (String line = readLine(lines); line != null; line = readLine(lines)) {
+        action.accept(line);
+      }
+    }
+  }
+
+  private @Nullable String readLine(BufferedReader lines) {
+    try {
+      return lines.readLine();
+    } catch (IOException e) {
+      throw broken(e);
     }
   }
 

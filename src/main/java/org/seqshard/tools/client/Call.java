@@ -11,13 +11,20 @@ import java.lang.foreign.ValueLayout;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Json;
 
 /** A request that any node can be sent, more than once if need be. */
 public record Call(String method, String target, BodyPublisher body) {
+  /** Of a query that names none. */
+  private static final long USUAL_TIMEOUT_SECONDS = 600;
+
+  private static final Pattern TIMEOUT = Pattern.compile("[?&]timeout=(\\d{1,9})");
   private static final int STEP_BYTES = 1 << 18;
 
   public static Call get(String path) {
@@ -55,6 +62,21 @@ public record Call(String method, String target, BodyPublisher body) {
 
   boolean isStreamed() {
     return body.contentLength() < 0;
+  }
+
+  /** How long a sound node may leave this call without a byte. */
+  Duration longestWait() {
+    Matcher timeout = TIMEOUT.matcher(target);
+    if (target.startsWith("/hello")) {
+      return SilenceWatch.LONGEST;
+    }
+    if (target.startsWith("/v1/query") && timeout.find()) {
+      return SilenceWatch.LONGEST.plusSeconds(Long.parseLong(timeout.group(1)));
+    }
+    // Builds, checks and restores take as long as their data does.
+    return method.equals("GET") || target.startsWith("/v1/query")
+        ? SilenceWatch.LONGEST.plusSeconds(USUAL_TIMEOUT_SECONDS)
+        : Duration.ofDays(365);
   }
 
   boolean isPartOfLoad() {

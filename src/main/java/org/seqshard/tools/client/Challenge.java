@@ -33,6 +33,9 @@ public final class Challenge {
   /** The ticket for the node that gave this reply. Throws if the reply proves nothing. */
   public Ticket check(byte[] reply) throws IOException {
     Greeting greeting = Json.readReply(reply, Greeting.class);
+    if (greeting == null || greeting.run() == null) {
+      throw new IOException(node + " gave no greeting");
+    }
     String proof = hash.proof(nonce, Greeting.spelling(node), greeting.run(), greeting.direct());
     if (!proof.equals(greeting.proof()) || !(greeting.direct() || credentials.tunnels())) {
       throw new IOException(node + " has not proved itself");

@@ -34,6 +34,7 @@ final class SilenceWatch implements AutoCloseable {
 
   private final HttpClient http;
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
+  private final Set<Limit> limits = ConcurrentHashMap.newKeySet();
   private final Set<URI> beingChecked = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
@@ -41,6 +42,8 @@ final class SilenceWatch implements AutoCloseable {
   /** Silence is counted in ticks, so that a stall of this process is not held against a node. */
   private record Wait(
       URI node, AtomicLong silentTicks, Duration silence, boolean writes, Runnable giveUp) {}
+
+  private record Limit(AtomicLong ticks, Duration most, Runnable giveUp) {}
 
   SilenceWatch(HttpClient http) {
     this.http = http;
@@ -59,7 +62,19 @@ final class SilenceWatch implements AutoCloseable {
     return () -> waits.remove(wait);
   }
 
+  /** A firewall may drop one connection and let the health checks through. */
+  Runnable limit(Duration most, Runnable giveUp) {
+    var limit = new Limit(new AtomicLong(), most, giveUp);
+    limits.add(limit);
+    return () -> limits.remove(limit);
+  }
+
   private void checkSlowNodes() {
+    for (Limit limit : limits) {
+      if (limit.ticks.getAndIncrement() > limit.most.dividedBy(TICK)) {
+        limit.giveUp.run();
+      }
+    }
     for (Wait wait : waits) {
       long ticks = wait.silentTicks.getAndIncrement();
       if (ticks > wait.silence.dividedBy(TICK)) {

@@ -20,7 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLHandshakeException;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -75,32 +77,49 @@ final class Transport implements AutoCloseable {
       return send(node, call, credentials.token(), patience);
     }
     Ticket kept = tickets.get(node);
-    try {
-      return send(node, call, (kept == null ? greet(node, patience) : kept).bearer(), patience);
-    } catch (SeqshardException e) {
-      if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.UNAVAILABLE) {
-        tickets.remove(node);
+    Ticket ticket = kept == null ? greet(node, patience) : kept;
+    for (int tried = 1; ; tried++) {
+      tickets.put(node, ticket);
+      try {
+        return send(node, call, ticket.bearer(), patience);
+      } catch (SeqshardException e) {
+        if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.UNAVAILABLE) {
+          tickets.remove(node);
+        }
+        if (e.code() != ErrorCode.UNAUTHENTICATED) {
+          throw e;
+        }
+        // Unless the token is refused here too, the node has restarted or a balancer chose another.
+        ticket = greet(node, patience).and(ticket);
+        if (tried > 1 && ThreadLocalRandom.current().nextBoolean()) {
+          // Or one that takes the nodes in turn may give all greetings to some and calls to others.
+          ticket = greet(node, patience).and(ticket);
+        }
+        if (tried == Ticket.MOST_RUNS) {
+          throw new NotSent(
+              node + " passes each call to another of many nodes. Use https, or a node's own URL.",
+              e);
+        }
+        if (call.isStreamed()) {
+          // The first try has read from the stream, which only the caller can start again.
+          tickets.put(node, ticket);
+          throw new NotSent(node + " has restarted.", e);
+        }
       }
-      if (kept == null || e.code() != ErrorCode.UNAUTHENTICATED) {
-        throw e;
-      }
-      // The node may have restarted.
-      Ticket fresh = greet(node, patience);
-      if (call.isStreamed()) {
-        // The first try has read from the stream, which only the caller can start again.
-        throw new NotSent(node + " has restarted.", e);
-      }
-      return send(node, call, fresh.bearer(), patience);
     }
   }
 
   private Ticket greet(URI node, Duration patience) {
     var challenge = new Challenge(node, credentials);
     try {
-      Ticket ticket =
-          challenge.check(send(node, Call.get(challenge.target()), null, patience).bytes());
-      tickets.put(node, ticket);
-      return ticket;
+      Answer greeting = send(node, Call.get(challenge.target()), null, patience);
+      // A node sends it in one piece, and a false listener could send it for ever.
+      Runnable unlimit = silence.limit(patience, greeting::close);
+      try {
+        return challenge.check(greeting.bytes());
+      } finally {
+        unlimit.run();
+      }
     } catch (IOException e) {
       throw unproved(node, e);
     } catch (Silent | NotSent e) {
@@ -108,7 +127,8 @@ final class Transport implements AutoCloseable {
     } catch (SeqshardException e) {
       // Anyone could have said so, and another node may do better.
       throw switch (e.code()) {
-        case CANCELLED, UNAVAILABLE, NO_QUORUM -> e;
+        case CANCELLED -> e instanceof Refusal ? unproved(node, e) : e;
+        case UNAVAILABLE, NO_QUORUM -> e;
         case UNAUTHENTICATED -> new NotSent(e.code(), e.getMessage(), e);
         default -> unproved(node, e);
       };
@@ -124,10 +144,13 @@ final class Transport implements AutoCloseable {
 
   private Answer send(URI node, Call call, @Nullable String bearer, Duration patience) {
     HttpResponse<InputStream> response = awaitHeaders(node, call, bearer, patience);
-    Runnable unwatch =
-        silence.watch(
-            node, SilenceWatch.LONGEST, false, new Answer(node, response, () -> {})::close);
-    var answer = new Answer(node, response, unwatch);
+    Runnable giveUp = () -> IOUtils.closeQuietly(response.body());
+    var answer =
+        new Answer(
+            node,
+            response,
+            () -> silence.limit(call.longestWait(), giveUp),
+            silence.watch(node, SilenceWatch.LONGEST, false, giveUp));
     if (response.statusCode() != 200) {
       throw refusal(node, answer.json(Failure.class));
     }
@@ -148,6 +171,7 @@ final class Transport implements AutoCloseable {
     }
     var reply = http.sendAsync(request.build(), BodyHandlers.ofInputStream());
     Runnable unwatch = silence.watch(node, patience, call.isPartOfLoad(), () -> reply.cancel(true));
+    Runnable unlimit = silence.limit(call.longestWait(), () -> reply.cancel(true));
     try {
       return reply.get();
     } catch (ExecutionException | CancellationException e) {
@@ -157,6 +181,7 @@ final class Transport implements AutoCloseable {
       throw Client.interrupted(e);
     } finally {
       unwatch.run();
+      unlimit.run();
     }
   }
 

@@ -188,6 +188,52 @@ class OutputFormatTest {
         IOException.class, () -> new ObjectMapper().readTree(failHalfWay(OutputFormat.JSON)));
   }
 
+  @Test
+  void arrowThatIsCutBetweenAnyTwoWritesEndsInsideAMessage() throws IOException {
+    List<Integer> cuts = new ArrayList<>();
+    var out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int from, int length) {
+            cuts.add(size());
+            super.write(bytes, from, length);
+          }
+        };
+    var batches = RowSource.of(Collections.nCopies(3, VALUES_THEN_NULLS));
+
+    OutputFormat.ARROW.write(new Result(EVERY_TYPE, batches), out);
+
+    assertEquals(List.of(0), cuts.stream().filter(cut -> cut % 8 == 0).toList());
+  }
+
+  @Test
+  void bedRefusesAPositionThatItWouldMisplace() {
+    var locus = new Heading("locus", ColumnType.LOCUS);
+    var place = boxed(new Locus("s", "c", 9, 11, Strand.NONE));
+
+    assertThrows(
+        SeqshardException.class,
+        () -> OutputFormat.BED.check(List.of(locus, new Heading("chrom_start", ColumnType.REAL))));
+    assertThrows(
+        SeqshardException.class,
+        () ->
+            text(
+                OutputFormat.BED,
+                List.of(locus, new Heading("chrom", ColumnType.TEXT)),
+                new RowBatch(1, List.of(place, coded("")))));
+  }
+
+  @Test
+  void textThatOnlyLooksLikeANumberIsKeptFromSpreadsheets() throws IOException {
+    assertEquals(
+        List.of("'-E5", "-1E5", "-.5", "-"), cells(OutputFormat.CSV, "-E5", "-1E5", "-.5", "-"));
+  }
+
+  @Test
+  void attributesAreSortedByKey() {
+    assertEquals("age=61;age2=62", CellText.of(Map.of("age2", "62", "age", "61")));
+  }
+
   private static byte[] failHalfWay(OutputFormat format) {
     Iterator<RowBatch> batches = Collections.nCopies(500, VALUES_THEN_NULLS).iterator();
     var out = new ByteArrayOutputStream();

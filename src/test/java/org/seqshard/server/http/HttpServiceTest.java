@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.helidon.webserver.WebServer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -68,12 +69,12 @@ class HttpServiceTest {
 
   private static Caller caller(String token) {
     if (token.equals("unconfirmed")) {
-      return new Caller("bob", Access.ADMIN, false);
+      return new Caller("bob", Access.ADMIN, false, 0);
     }
     if (!token.equals("ann")) {
       throw new SeqshardException(ErrorCode.UNAUTHENTICATED, "Unknown token.");
     }
-    return new Caller("ann", Access.READER, true);
+    return new Caller("ann", Access.READER, true, 0);
   }
 
   @AfterEach
@@ -136,6 +137,71 @@ class HttpServiceTest {
 
       assertFalse(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("200 OK"));
     }
+  }
+
+  @Test
+  void clientThatIsIdleAfterASlowRequestIsDropped() throws IOException {
+    longestSilence = Duration.ofMillis(100);
+    serve(
+        Access.ANYONE,
+        exchange -> {
+          exchange.requireClientWaits();
+          exchange.sendJson(List.of());
+        });
+
+    try (var socket = post("", "")) {
+      socket.setSoTimeout(60_000);
+
+      assertTrue(new String(socket.getInputStream().readAllBytes(), UTF_8).contains("200 OK"));
+    }
+  }
+
+  @Test
+  void failureAfterTheFirstChunkStillHasItsStatusLine() throws IOException {
+    serve(
+        Access.ANYONE,
+        exchange ->
+            exchange.send(
+                "text/plain",
+                out -> {
+                  out.write(new byte[200 << 10]);
+                  out.write(new byte[100 << 10]);
+                  throw new SeqshardException(ErrorCode.CANCELLED, "Cancelled.");
+                }));
+
+    try (var socket = post("", "")) {
+      assertTrue(
+          new String(socket.getInputStream().readAllBytes(), UTF_8).startsWith("HTTP/1.1 200"));
+    }
+  }
+
+  @Test
+  void urlThatCannotBeReadGetsAnErrorInJson() throws IOException {
+    serve(Access.ANYONE, exchange -> exchange.sendJson(List.of()));
+    var socket = new Socket(InetAddress.getLoopbackAddress(), service.port());
+    socket.getOutputStream().write("GET /it?a=gi|1 HTTP/1.1\r\nHost: node\r\n\r\n".getBytes(UTF_8));
+
+    assertTrue(replyOn(socket).contains("BAD_INPUT"));
+  }
+
+  @Test
+  void portThatHasShutIsOpenedAgain() throws ReflectiveOperationException {
+    serve(Access.ANYONE, exchange -> exchange.sendJson(List.of()));
+    // What Helidon does itself when an accept fails.
+    var server = HttpService.class.getDeclaredField("server");
+    server.setAccessible(true);
+    ((WebServer) server.get(service)).stop();
+
+    assertTrue(
+        Patience.await(
+            Duration.ofMinutes(1),
+            () -> {
+              try {
+                return client.send(Call.post("/it")).text().equals("[]");
+              } catch (SeqshardException _) {
+                return false;
+              }
+            }));
   }
 
   @Test

@@ -2,8 +2,10 @@ package org.seqshard.tools.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -14,7 +16,13 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
+import org.seqshard.common.SeqshardException;
 
 class ClientTest {
   @Test
@@ -71,6 +79,57 @@ class ClientTest {
 
     assertEquals(List.of(tries.getFirst(), tries.getFirst()), tries);
     assertTrue(tries.getFirst().matches("change_id=.+&since_index=1"), tries::toString);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"200|null", "499|{\"error\": {\"code\": \"CANCELLED\", \"message\": \"m\"}}"})
+  void falseListenerIsPassedOver(int status, String greeting) throws IOException {
+    HttpServer node = server();
+    node.createContext("/v1/query", exchange -> reply(exchange, 200, "answer"));
+    HttpServer other = server();
+    other.removeContext("/hello");
+    other.createContext("/hello", exchange -> reply(exchange, status, greeting));
+
+    try (var client = new Client(List.of(url(other), url(node)), "token")) {
+      assertEquals("answer", client.query("SELECT 1").text());
+      assertEquals("answer", client.query("SELECT 1").text());
+    } finally {
+      node.stop(0);
+      other.stop(0);
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void queryWhoseConnectionIsDroppedInSilenceEnds() throws IOException {
+    HttpServer node = server();
+    node.createContext("/health", exchange -> reply(exchange, 200, "{}"));
+    node.createContext("/v1/query", _ -> {});
+
+    try (var client = new Client(List.of(url(node)), "token")) {
+      Call query = Client.queryCall("SELECT 1").with("timeout", 1);
+
+      assertEquals(
+          ErrorCode.UNAVAILABLE,
+          assertThrows(SeqshardException.class, () -> client.send(query)).code());
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A call that may rightly take hours is not watched by itself, only its node is.")
+  void changeWhoseConnectionIsDroppedInSilenceIsNotAwaitedForDays() {
+    assertTrue(Call.post("/v1/changes").longestWait().toDays() < 1);
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
   }
 
   private static HttpServer server() throws IOException {
