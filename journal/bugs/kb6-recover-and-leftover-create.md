@@ -10,7 +10,9 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 **Fix of `--create`.** The plain fix is never to found while a seed is silent. It was not made: the released manual lets a founder with `--join` start first and serve, and most of the testers' scripts wait for just that. Their first start and the faulty one have the same options, folder and silence. So the difference is kept where the flag itself survives, outside the folder: a mark beside `--token-file`. With that mark, or if it cannot be written, every seed must say that it has no cluster. A token that lay in the folder is lost with it, and old clients are then refused. Besides, a cluster at version 0 with one node gives way to a caller whose cluster lists that node.
 
-**Fix of `--recover`.** Unless the logs at hand meet every majority, the samples go on as a new version, 1,000,000 higher. Retention counts versions and not numbers, so the leap ends none. The existing test of a recovery from one voter of three now expects the leap.
+**Fix of `--recover`.** Unless the voters that still have their folders meet every majority, the samples go on as a new version, 1,000,000 higher. Retention counts versions and not numbers, so the leap ends none. The existing test of a recovery from one voter of three now expects the leap.
+
+**A try that failed.** At first only voters with a log counted. The fault harness then broke `ONE_VERSION_A_CHANGE` (seed 7, three nodes): it recovered with two of three voters, one of which had been wiped and had joined again seconds before. That one most likely had no log yet. A voter whose folder is the one that the catalog lists now counts too. A damaged log in such a folder, together with a lost voter, can therefore still use a number twice.
 
 **Script.** It exited with 1 before, with 0 of 3 checks held, and with 0 after.
 

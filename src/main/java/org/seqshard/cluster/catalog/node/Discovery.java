@@ -153,7 +153,9 @@ final class Discovery implements Witnesses {
             .filter(other -> votes(other, known))
             .map(Introduction::getNode)
             .collect(toSet());
-    return Optional.of(new Testimony(Set.copyOf(Sets.difference(needed, met.keySet())), voters));
+    Set<Long> folders = members.stream().map(Introduction::getFolder).collect(toSet());
+    return Optional.of(
+        new Testimony(Set.copyOf(Sets.difference(needed, met.keySet())), voters, folders));
   }
 
   private static boolean votes(Introduction node, CatalogState state) {

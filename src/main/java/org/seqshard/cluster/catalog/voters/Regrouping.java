@@ -24,6 +24,7 @@ import org.seqshard.wire.CatalogImage;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.LedgerImage;
 import org.seqshard.wire.NewGroup;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Remains;
 import org.seqshard.wire.SeatRecord;
 import org.seqshard.wire.Standing;
@@ -143,7 +144,7 @@ public final class Regrouping {
     Set<String> silent = new TreeSet<>(testimony.awaited());
     silent.removeIf(
         node -> firstLog.get().stream().anyMatch(log -> log.getFormerNodesList().contains(node)));
-    return new Testimony(silent, testimony.voters());
+    return new Testimony(silent, testimony.voters(), testimony.folders());
   }
 
   private boolean mustAwait(Testimony testimony) {
@@ -216,11 +217,16 @@ public final class Regrouping {
     List<String> voters = voters(best);
     LOG.warn("Going on with only {} of the voters {}.", frozen.keySet(), voters);
     CatalogHead head = Recovery.withVoters(best.getCatalog().getHead(), frozen.keySet());
-    long logs =
-        Maps.filterValues(frozen, Remains::hasLedger).keySet().stream()
-            .filter(node -> voters.contains(node) || testimony.voters().contains(node))
-            .count();
-    if (voters.size() - logs > voters.size() / 2 || !testimony.awaited().isEmpty()) {
+    Set<String> sound = new TreeSet<>(Maps.filterValues(frozen, Remains::hasLedger).keySet());
+    sound.removeIf(node -> !voters.contains(node) && !testimony.voters().contains(node));
+    // A voter that has kept its folder and has no log was not yet admitted, and has voted on
+    // nothing.
+    best.getCatalog().getNodesList().stream()
+        .filter(node -> testimony.folders().contains(node.getFolder()))
+        .map(NodeRecord::getName)
+        .filter(node -> voters.contains(node) && frozen.containsKey(node))
+        .forEach(sound::add);
+    if (voters.size() - sound.size() > voters.size() / 2 || !testimony.awaited().isEmpty()) {
       long newest = head.getVersion();
       head = Recovery.pastLostVersions(head, System.currentTimeMillis());
       LOG.warn(

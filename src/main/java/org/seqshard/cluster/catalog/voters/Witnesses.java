@@ -11,8 +11,9 @@ public interface Witnesses {
    *
    * @param awaited the silent nodes without whose word the state may be a rolled-back one
    * @param voters those that answered, by their present names
+   * @param folders the identities of all that answered
    */
-  record Testimony(Set<String> awaited, Set<String> voters) {}
+  record Testimony(Set<String> awaited, Set<String> voters, Set<Long> folders) {}
 
   /** Empty if one knows better, in which case this node is catching up. Blocks. */
   Optional<Testimony> ask(CatalogState known, boolean everyNode);

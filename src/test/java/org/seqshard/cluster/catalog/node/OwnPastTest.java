@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.common.Disk;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.RemoveNode;
@@ -253,14 +256,18 @@ class OwnPastTest {
     }
   }
 
-  @Test
-  void recoveryWithAMajorityLeavesOutNoNumber() {
+  /** The second voter is as one that was never admitted, or has lost its whole folder. */
+  @ParameterizedTest
+  @CsvSource({"nothing, 1", "seats, 1", "., 1000001"})
+  void recoveryLeavesOutNumbersUnlessAMajorityHasItsFolders(String lost, long version)
+      throws IOException {
     try (var nodes = new Nodes(root, 3)) {
       nodes.commit(0);
       nodes.kill(nodes.all());
+      Disk.delete(nodes.folder(1).resolve(lost).normalize());
       var _ = nodes.launch(1, false);
       nodes.launch(0, true).join();
-      nodes.assertAllRead(1, 0, 1);
+      nodes.assertAllRead(version, 0, 1);
     }
   }
 
