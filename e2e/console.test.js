@@ -3,45 +3,18 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { after, afterEach, test } from "node:test";
-import { chromium } from "playwright-core";
-import { demo, launcher, run, scratch, seqshard, succeed } from "./cluster.js";
+import { test } from "node:test";
+import { complaints, link, shownAsTsv, signIn } from "./browser.js";
+import { demo, launcher, run, scratch, seqshard } from "./cluster.js";
 
 const { dir, url, token, output } = await demo();
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? (await succeed("which", ["chromium"])).trim(),
-  args: ["--disable-gpu", "--disable-quic"],
-});
-const complaints = [];
-after(() => browser.close());
-afterEach(() => assert.deepEqual(complaints.splice(0), []));
-
-async function open(address = "", withToken = token) {
-  const page = await browser.newPage({ viewport: { width: 1180, height: 860 } });
-  page.on("pageerror", (error) => complaints.push(error.message));
-  page.on(
-    "console",
-    (line) => /Content Security/.test(line.text()) && complaints.push(line.text()),
-  );
-  page.on("request", (call) => call.url().includes(url) || complaints.push(call.url()));
-  await page.goto(`${url}/${address}`);
-  await page.getByLabel("Token").fill(withToken);
-  await page.getByRole("button", { name: "Sign in" }).click();
-  return page;
-}
+const open = (address = "", withToken = token) => signIn(url, address, withToken);
 
 async function shoot(page, name) {
   if (process.env.SCREENSHOTS) {
     await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
   }
 }
-
-async function shownAsTsv(page) {
-  await page.locator("#permalink").waitFor();
-  return `${(await page.locator("#answer tr").allInnerTexts()).join("\n")}\n`;
-}
-
-const link = (sql) => `#sql?${new URLSearchParams({ sql })}`;
 
 test("a wrong token is refused", async () => {
   const page = await open("", "wrong");
@@ -153,11 +126,12 @@ test("a census does not count 0 for a sample that lacks the track", async () => 
 });
 
 test("a slow download is named for the version that it holds", async () => {
-  const page = await open(`${link("SELECT count(*) AS n FROM samples")}&version=1`);
-  const first = await shownAsTsv(page);
+  const sql = "SELECT 'c' AS chrom, 0 AS chrom_start, count(*) AS chrom_end FROM samples";
+  const page = await open(`${link(sql)}&version=1`);
+  await shownAsTsv(page);
   const held = [];
-  await page.route(/format=csv/, (route) => held.push(route));
-  await page.getByLabel("Format").selectOption("csv");
+  await page.route(/format=bed/, (route) => held.push(route));
+  await page.getByLabel("Format").selectOption("bed");
   await page.getByRole("button", { name: "Download" }).click();
   await page.getByLabel("Version").fill("2");
   await page.getByRole("button", { name: "Run" }).click();
@@ -166,8 +140,11 @@ test("a slow download is named for the version that it holds", async () => {
   const arrives = page.waitForEvent("download");
   await held[0].continue();
   const download = await arrives;
-  assert.equal(download.suggestedFilename(), "seqshard-version-1.csv");
-  assert.equal((await readFile(await download.path(), "utf8")).replaceAll("\r", ""), first);
+  assert.equal(download.suggestedFilename(), "seqshard-version-1.bed");
+  assert.equal(
+    await readFile(await download.path(), "utf8"),
+    await seqshard("query", "--format", "bed", "--at", "1", sql),
+  );
 });
 
 test("an old version is shown as old, and an admin can pin it", async () => {

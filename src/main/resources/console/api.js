@@ -1,13 +1,24 @@
 // Calls the node that served the page.
 
-/** More than any one-row-a-sample answer has; a longer one is cut off here, and downloaded. */
-const MOST_ROWS = 200_000;
-const ESCAPES = { t: "\t", n: "\n", r: "\r", "\\": "\\" };
+import { readAnswer } from "./answer.js";
+import { watched } from "./silence.js";
 
 export const session = {
   token: () => sessionStorage.getItem("token"),
   start: (token) => sessionStorage.setItem("token", token),
-  end: () => sessionStorage.removeItem("token"),
+  /** Loads the page anew, so that nothing which the token fetched stays in it. */
+  end(reason = "") {
+    sessionStorage.removeItem("token");
+    sessionStorage.setItem("reason", reason);
+    document.querySelector("main").hidden = true;
+    location.reload();
+  },
+  /** Why the last session ended. It is told once. */
+  takeReason() {
+    const reason = sessionStorage.getItem("reason");
+    sessionStorage.removeItem("reason");
+    return reason;
+  },
 };
 
 export async function call(path, { token = session.token(), ...options } = {}) {
@@ -18,10 +29,12 @@ export async function call(path, { token = session.token(), ...options } = {}) {
   if (response.ok) {
     return response;
   }
-  const { error } = await response.json();
-  if (response.status === 401) {
-    session.end();
-    window.dispatchEvent(new Event("signed-out"));
+  const body = await response.json().catch(() => null);
+  const error = body?.error?.message
+    ? body.error
+    : { message: `The node cannot be reached: a proxy answers with status ${response.status}.` };
+  if (response.status === 401 && token === session.token()) {
+    session.end(error.message);
   }
   throw Object.assign(new Error(error.message), error);
 }
@@ -31,6 +44,8 @@ const explain = (message) => (cause) => {
 };
 
 export const get = async (path, signal) => (await call(path, { signal })).json();
+
+class BrokenTransfer extends Error {}
 
 /** Gives the version that is read, and the answer's pieces as they arrive. */
 async function post(sql, version, format, signal) {
@@ -48,7 +63,7 @@ async function post(sql, version, format, signal) {
       const { message } = await get(`v1/query/failure?label=${label}`, signal).catch(() => ({
         message: "The transfer broke.",
       }));
-      throw new Error(`The answer is incomplete. ${message}`, { cause });
+      throw new BrokenTransfer(message, { cause });
     } finally {
       reader.cancel().catch(() => {});
     }
@@ -67,26 +82,17 @@ export async function download(sql, version, format, signal, onProgress) {
   return new Blob(parts);
 }
 
-const cells = (line) =>
-  line.split("\t").map((cell) => cell.replace(/\\([tnr\\])/g, (_, letter) => ESCAPES[letter]));
-
-/** Gives {version, names, rows, whole}, with every value as text. */
-export async function query(sql, version, signal) {
-  const answer = await post(sql, version, "tsv", signal);
-  const decoder = new TextDecoder();
-  const rows = [];
-  let rest = "";
-  let whole = true;
-  for await (const piece of answer.pieces) {
-    const lines = (rest + decoder.decode(piece, { stream: true })).split("\n");
-    rest = lines.pop();
-    for (const line of lines) {
-      rows.push(cells(line));
-    }
-    if (rows.length > MOST_ROWS + 1) {
-      whole = false;
-      break;
-    }
+async function read(sql, version, signal) {
+  const answer = await post(sql, version, "json", signal);
+  try {
+    return { version: answer.version, ...(await readAnswer(answer.pieces)) };
+  } catch (cause) {
+    signal.throwIfAborted();
+    const reason =
+      cause instanceof BrokenTransfer ? cause.message : "It cannot be read to its end.";
+    throw new Error(`The answer is incomplete. ${reason}`, { cause });
   }
-  return { version: answer.version, names: rows.shift(), rows, whole };
 }
+
+/** Gives what readAnswer does, and the version that was read. */
+export const query = (sql, version, signal) => watched(read(sql, version, signal));

@@ -1,43 +1,28 @@
 // The form that writes the census.
 
 import { get } from "./api.js";
-import { byId, html } from "./dom.js";
+import { censusSql } from "./census-sql.js";
+import { byId, html, pause } from "./dom.js";
 import { dropAnswer, linkTo, run } from "./result.js";
+import { watched } from "./silence.js";
 
+const RETRY_MILLIS = 3000;
 const form = byId("census");
 const { motif, mismatches, track, tags, zeros } = form.elements;
 let knownTags = [];
+let goneTrack;
+let failure;
 
-const literal = (text) => `'${text.replaceAll("'", "''")}'`;
 const typedTags = () => tags.value.split(",").map((tag) => tag.trim());
 
-function censusSql() {
-  const chosen = typedTags().filter(Boolean).map(literal).join(", ");
-  const letters = literal(motif.value.trim() || motif.placeholder);
-  const conditions = [
-    `motif = ${letters} AND mismatches <= ${Number(mismatches.value)}`,
-    track.value && `inside(locus, ${literal(track.value)})`,
-    chosen && `tagged(sample, ${chosen})`,
-  ];
-  const counts = `SELECT sample, count(*) AS hits
-FROM matches
-WHERE ${conditions.filter(Boolean).join("\n  AND ")}
-GROUP BY sample`;
-  if (!zeros.checked) {
-    return `${counts} ORDER BY sample`;
-  }
-  // A sample that lacks the track has no count, which is not a count of 0.
-  const asked = [
-    chosen && `tagged(s.sample, ${chosen})`,
-    track.value &&
-      `s.sample IN (SELECT sample FROM samples, UNNEST(tracks) AS t(track) WHERE track = ${literal(track.value)})`,
-  ].filter(Boolean);
-  return `WITH counts AS (
-  ${counts.replaceAll("\n", "\n  ")})
-SELECT s.sample, coalesce(c.hits, 0) AS hits
-FROM samples s LEFT JOIN counts c ON c.sample = s.sample
-${asked.length > 0 ? `WHERE ${asked.join("\n  AND ")}\n` : ""}ORDER BY s.sample`;
-}
+const formSql = () =>
+  censusSql({
+    motif: motif.value.trim() || motif.placeholder,
+    mismatches: Number(mismatches.value),
+    track: track.value,
+    tags: typedTags().filter(Boolean),
+    zeros: zeros.checked,
+  });
 
 /** A datalist completes the whole field, so each choice repeats the tags typed before it. */
 function offerTags() {
@@ -50,21 +35,46 @@ function offerTags() {
 }
 
 function refresh() {
-  const sql = censusSql();
+  const sql = formSql();
   byId("census-sql").textContent = sql;
   byId("edit-as-sql").href = linkTo({ sql });
   offerTags();
+  const notes = [
+    failure && `The tracks and tags cannot be listed. ${failure.message} This page keeps trying.`,
+    track.value === goneTrack && `No sample has the track "${goneTrack}" any more.`,
+  ];
+  byId("census-note").textContent = notes.filter(Boolean).join(" ");
 }
 
-export async function openCensus() {
-  const names = await get("v1/names");
+/** A chosen track that is gone stays chosen, since "anywhere" would ask another question. */
+function offer(names) {
   const chosen = track.value;
   knownTags = names.tags;
+  goneTrack = chosen && !names.tracks.includes(chosen) ? chosen : undefined;
   track.replaceChildren(
     new Option("anywhere", ""),
-    ...names.tracks.map((name) => new Option(name, name, false, name === chosen)),
+    ...names.tracks.map((name) => new Option(name, name)),
+    ...(goneTrack ? [new Option(`${goneTrack} (gone)`, goneTrack)] : []),
   );
+  track.value = chosen;
+}
+
+export async function openCensus(_, visit) {
+  failure = undefined;
   refresh();
+  do {
+    try {
+      offer(await watched(get("v1/names", visit)));
+      failure = undefined;
+    } catch (error) {
+      visit.throwIfAborted();
+      failure = error;
+    }
+    refresh();
+    if (failure) {
+      await pause(RETRY_MILLIS);
+    }
+  } while (failure && !visit.aborted);
 }
 
 form.addEventListener("input", () => {
@@ -73,5 +83,5 @@ form.addEventListener("input", () => {
 });
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  run(censusSql(), { listsEverySample: zeros.checked });
+  run(formSql());
 });

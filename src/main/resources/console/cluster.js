@@ -1,7 +1,7 @@
 // The cluster's nodes, ranges and work, refreshed while the page is in view.
 
 import { call, get } from "./api.js";
-import { byId, counted, html, megabytes, showError, table } from "./dom.js";
+import { byId, counted, html, megabytes, showError, table, update } from "./dom.js";
 
 const REFRESH_MILLIS = 3000;
 /** A node waits 2 s for its peers' reports, and a little for the voters. */
@@ -14,9 +14,12 @@ const state = (node) =>
     .filter(Boolean)
     .join(", ");
 
-function card(title, names, rows) {
-  const content = rows.length > 0 ? table(names, rows) : html("p", { class: "hint" }, "None.");
-  return html("section", { class: "card" }, html("h2", {}, title), content);
+function card(title, names, rows, ...notes) {
+  const numeric = names.map((_, i) => typeof rows[0]?.[i] === "number");
+  const cells = rows.map((row) => row.map((cell) => cell ?? ""));
+  const content =
+    rows.length > 0 ? table(names, cells, numeric) : html("p", { class: "hint" }, "None.");
+  return html("section", { class: "card" }, html("h2", {}, title), content, ...notes);
 }
 
 function overview({ version, samples, bases, problems }) {
@@ -29,8 +32,9 @@ function overview({ version, samples, bases, problems }) {
   );
 }
 
+/** Its id keeps a refresh from taking it for the button of another query. */
 function cancelButton(id) {
-  const button = html("button", { type: "button" }, "Cancel");
+  const button = html("button", { type: "button", id: `cancel-${id}` }, "Cancel");
   button.addEventListener("click", () =>
     call(`v1/queries?${new URLSearchParams({ id })}`, { method: "DELETE" })
       .then(refresh)
@@ -40,10 +44,8 @@ function cancelButton(id) {
 }
 
 function draw(status, queries) {
-  const scrolled = [...page.querySelectorAll(".card")].map(
-    (old) => old.querySelector(".scroll")?.scrollTop,
-  );
-  page.replaceChildren(
+  const focused = document.activeElement?.id;
+  update(page, [
     overview(status),
     card(
       "Nodes",
@@ -67,6 +69,7 @@ function draw(status, queries) {
       "Running queries",
       ["", "user", "state", "seconds", "sql"],
       queries.map((q) => [cancelButton(q.id), q.user, q.state, q.millis / 1000, q.sql]),
+      html("p", { class: "hint" }, "Unless you are an admin, only your own queries are shown."),
     ),
     card(
       "Ranges, the least replicated first",
@@ -83,10 +86,10 @@ function draw(status, queries) {
           r.replicas.join("  "),
         ]),
     ),
-  );
-  page.querySelectorAll(".card").forEach((fresh, i) => {
-    fresh.querySelector(".scroll")?.scrollTo(0, scrolled[i] ?? 0);
-  });
+  ]);
+  if (focused) {
+    byId(focused)?.focus({ preventScroll: true });
+  }
 }
 
 function drawUnknown(error) {

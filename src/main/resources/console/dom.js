@@ -20,14 +20,42 @@ export function svg(tag, attributes, ...children) {
   return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }
 
-export const isNumeric = (rows, column) =>
-  rows.length > 0 && rows.every((row) => /^(-?\d+(\.\d+)?(E-?\d+)?)?$/i.test(row[column]));
+/** Makes a node's children like `fresh`. Those that fit stay, with their scrolling and focus. */
+export function update(parent, fresh) {
+  const old = [...parent.childNodes];
+  fresh.forEach((node, i) => {
+    if (!old[i]) {
+      parent.append(node);
+    } else if (old[i].cloneNode().isEqualNode(node.cloneNode())) {
+      update(old[i], [...node.childNodes]);
+    } else {
+      old[i].replaceWith(node);
+    }
+  });
+  for (const node of old.slice(fresh.length)) {
+    node.remove();
+  }
+}
 
-export function table(names, rows) {
+/** NULL and the bounds of an attribute are marked by style, which no text can imitate. */
+function content(value) {
+  if (value === null) {
+    return [html("i", { class: "null" }, "NULL")];
+  }
+  if (Object.getPrototypeOf(value) !== Object.prototype) {
+    return [value];
+  }
+  return Object.entries(value).flatMap(([key, text], i) => [
+    i > 0 ? " " : "",
+    html("span", { class: "pair" }, html("b", {}, key), `=${text}`),
+  ]);
+}
+
+export function table(names, rows, numeric) {
   const shown = rows.slice(0, ROWS_SHOWN);
-  const styles = names.map((_, column) => (isNumeric(shown, column) ? { class: "number" } : {}));
+  const styles = numeric.map((isNumber) => (isNumber ? { class: "number" } : {}));
   const line = (tag, cells) =>
-    html("tr", {}, ...cells.map((cell, i) => html(tag, styles[i], cell)));
+    html("tr", {}, ...cells.map((cell, i) => html(tag, styles[i], ...content(cell))));
   const grid = html(
     "table",
     {},
@@ -45,6 +73,8 @@ export function showError(error) {
   byId("error").hidden = !error;
   byId("error").textContent = error?.message ?? "";
 }
+
+export const pause = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
 export const megabytes = (bytes) =>
   `${(bytes / 1e6).toLocaleString("en", { maximumFractionDigits: 1 })} MB`;

@@ -21,7 +21,7 @@ export async function openEditor(parameters) {
   sql.value = parameters.get("sql");
   version.value = parameters.get("version") ?? "";
   if (!parameters.has("draft")) {
-    await run(sql.value, { version: version.value });
+    await run(sql.value, version.value);
   }
 }
 
@@ -32,7 +32,7 @@ form.addEventListener("input", () => {
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   remember({});
-  run(sql.value, { version: version.value.trim() });
+  run(sql.value, version.value.trim());
 });
 form.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {

@@ -7,6 +7,7 @@ import { byId, showError } from "./dom.js";
 import { openEditor } from "./editor.js";
 import { clearResult } from "./result.js";
 import { openSamples } from "./samples.js";
+import { watched } from "./silence.js";
 
 const PAGES = new Map([
   ["census", openCensus],
@@ -14,6 +15,9 @@ const PAGES = new Map([
   ["samples", openSamples],
   ["cluster", openCluster],
 ]);
+
+/** Ends when the page is left, so that a late reply is not shown on another. */
+let visit = new AbortController();
 
 function show(name) {
   for (const page of document.querySelectorAll(".page")) {
@@ -26,15 +30,22 @@ function show(name) {
 }
 
 function navigate() {
+  visit.abort();
+  visit = new AbortController();
+  const { signal } = visit;
   clearResult();
   if (!session.token()) {
     show("sign-in");
+    const message = session.takeReason();
+    showError(message ? { message } : null);
     return;
   }
   const [, asked, parameters] = location.hash.match(/^#?([^?]*)(.*)$/);
   const name = PAGES.has(asked) ? asked : "census";
   show(name);
-  PAGES.get(name)(new URLSearchParams(parameters)).catch(showError);
+  PAGES.get(name)(new URLSearchParams(parameters), signal).catch(
+    (error) => signal.aborted || showError(error),
+  );
 }
 
 async function signIn(form) {
@@ -43,7 +54,7 @@ async function signIn(form) {
     throw new Error("A token has no spaces or accents.");
   }
   // Without a quorum this call fails, but the cluster page is then needed most.
-  await call("v1/names", { token }).catch((error) => {
+  await watched(call("v1/names", { token })).catch((error) => {
     if (error.code !== "NO_QUORUM") {
       throw error;
     }
@@ -57,10 +68,6 @@ byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(event.target).catch(showError);
 });
-byId("sign-out").addEventListener("click", () => {
-  session.end();
-  location.reload();
-});
-window.addEventListener("signed-out", () => show("sign-in"));
+byId("sign-out").addEventListener("click", () => session.end());
 window.addEventListener("hashchange", navigate);
 navigate();

@@ -7,16 +7,21 @@ const LEFT = 220;
 const RIGHT = 30;
 const ROW = 36;
 const MOST_TAGS = 12;
-const LONGEST_LABEL = 16;
+const LINE = 15;
+/** A label is broken into such lines, and never cut: tags may differ only at their ends. */
+const LABEL_LINE = /.{1,16}/gsu;
 const GOLDEN_RATIO = 0.618034;
+
+/** Quotes a tag that could be taken for the row of all samples, or for another tag. */
+const labelOf = (tag) => (tag !== "all" && /^[\p{L}\d_.-]+$/u.test(tag) ? tag : `"${tag}"`);
 
 /** Gives {label, points, samples} for each tag that a point has, the commonest first. */
 function groups(points, tagsOf) {
   const pointOf = new Map(points.map((point) => [point.sample, point]));
   const pairs = [...tagsOf].flatMap(([sample, tags]) => tags.map((tag) => ({ sample, tag })));
   return [...Map.groupBy(pairs, (pair) => pair.tag)]
-    .map(([label, holders]) => ({
-      label,
+    .map(([tag, holders]) => ({
+      label: labelOf(tag),
       points: holders.flatMap(({ sample }) => pointOf.get(sample) ?? []),
       samples: holders.length,
     }))
@@ -48,22 +53,28 @@ function median(points) {
 /** GROUP BY leaves out the samples with no hits, so the median of the rest would mislead. */
 const isPartial = ({ points, samples }) => points.length < samples;
 
+const heightOf = ({ label }) => ROW + (label.match(LABEL_LINE).length - 1) * LINE;
+
 function row(members, y, x) {
   const { label, points, samples } = members;
-  const name = label.length > LONGEST_LABEL ? `${label.slice(0, LONGEST_LABEL - 1)}…` : label;
   const count = isPartial(members) ? `${points.length} of ${samples}` : samples;
-  const group = svg(
-    "g",
-    {},
-    svg("text", { x: LEFT - 14, y, "text-anchor": "end" }, `${name} (${count})`),
-  );
-  points.forEach(({ sample, value }, i) => {
+  const lines = label
+    .match(LABEL_LINE)
+    .map((line, i, { length }) =>
+      svg(
+        "tspan",
+        { x: LEFT - 14, y: y + (i - (length - 1) / 2) * LINE },
+        i === length - 1 ? `${line} (${count})` : line,
+      ),
+    );
+  const group = svg("g", {}, svg("text", { "text-anchor": "end" }, ...lines));
+  points.forEach(({ sample, value, text }, i) => {
     const spread = (((0.5 + i * GOLDEN_RATIO) % 1) - 0.5) * ROW * 0.6;
     group.append(
       svg(
         "circle",
         { cx: x(value), cy: y + spread, r: 3.5 },
-        svg("title", {}, `${sample}: ${value}`),
+        svg("title", {}, `${sample}: ${text}`),
       ),
     );
   });
@@ -77,14 +88,18 @@ function row(members, y, x) {
   return group;
 }
 
-/** Points are {sample, value}; tagsOf maps each sample that might have had one to its tags. */
+/** Points are {sample, value, text}; tagsOf maps each sample that might have had one to its tags. */
 export function plot(measure, points, tagsOf) {
   const tagged = groups(points, tagsOf);
   const rows = [{ label: "all", points, samples: tagsOf.size }, ...tagged.slice(0, MOST_TAGS)];
   const marks = ticks(points.map((point) => point.value));
   const x = (value) =>
     LEFT + ((WIDTH - LEFT - RIGHT) * (value - marks[0])) / (marks.at(-1) - marks[0]);
-  const bottom = rows.length * ROW;
+  let bottom = 0;
+  const drawn = rows.map((members) => {
+    bottom += heightOf(members);
+    return row(members, bottom - heightOf(members) / 2, x);
+  });
   const axis = marks.flatMap((mark) => [
     svg("line", { class: "grid", x1: x(mark), x2: x(mark), y1: 0, y2: bottom }),
     svg(
@@ -105,7 +120,7 @@ export function plot(measure, points, tagsOf) {
       "svg",
       { viewBox: `0 0 ${WIDTH} ${bottom + 28}`, role: "img", "aria-label": caption },
       ...axis,
-      ...rows.map((members, i) => row(members, (i + 0.5) * ROW, x)),
+      ...drawn,
     ),
     html("figcaption", {}, caption),
   );

@@ -1,8 +1,11 @@
 // Runs a query and shows its answer.
 
+import { canWrite, write } from "./answer.js";
 import { call, download, get, query } from "./api.js";
-import { byId, counted, html, isNumeric, megabytes, showError, table } from "./dom.js";
+import { askedSamplesSql } from "./census-sql.js";
+import { byId, counted, html, megabytes, showError, table } from "./dom.js";
 import { plot } from "./plot.js";
+import { watched } from "./silence.js";
 
 let running = new AbortController();
 let saving = new AbortController();
@@ -26,26 +29,21 @@ function setBusy(busy) {
   byId("cancel").hidden = !busy;
   byId("keep").hidden = busy;
   byId("age").hidden = busy;
+  showRerun();
 }
 
 /** A plot if the answer has one row a sample and ends in a number; else nothing. */
-async function plotsOf({ names, rows, version, whole }, listsEverySample, signal) {
+async function plotsOf(sql, { names, numeric, rows, version, whole }, signal) {
   const sample = names.indexOf("sample");
   const last = names.length - 1;
   const onePerSample = sample >= 0 && new Set(rows.map((row) => row[sample])).size === rows.length;
-  if (!whole || !onePerSample || sample === last || !isNumeric(rows, last)) {
+  if (!whole || !onePerSample || sample === last || rows.length === 0 || !numeric[last]) {
     return [];
   }
-  const samples = await query("SELECT sample, tags FROM samples", version, signal);
-  const listed = new Set(rows.map((row) => row[sample]));
-  const tagsOf = new Map(
-    samples.rows
-      .filter(([name]) => !listsEverySample || listed.has(name))
-      .map(([name, tags]) => [name, tags ? tags.split(",") : []]),
-  );
+  const tagsOf = new Map((await query(askedSamplesSql(sql), version, signal)).rows);
   const points = rows
-    .filter((row) => row[last] && tagsOf.has(row[sample]))
-    .map((row) => ({ sample: row[sample], value: Number(row[last]) }));
+    .filter((row) => row[last] && Number.isFinite(Number(row[last])) && tagsOf.has(row[sample]))
+    .map((row) => ({ sample: row[sample], value: Number(row[last]), text: row[last] }));
   return points.length > 0 ? [plot(names[last], points, tagsOf)] : [];
 }
 
@@ -71,17 +69,20 @@ async function pin() {
   showError(null);
   const { version } = shown;
   const name = `link-${version}`;
-  const pinned = await call(`v1/pins?${new URLSearchParams({ name, version })}`, {
-    method: "POST",
-  }).catch((error) => {
+  const pinned = await watched(
+    call(`v1/pins?${new URLSearchParams({ name, version })}`, { method: "POST" }),
+  ).catch((error) => {
     const advice = ` Ask an admin to run: seqshard versions --pin ${name} --at ${version}`;
     throw error.code === "FORBIDDEN" ? new Error(error.message + advice) : error;
   });
   showAge(await pinned.json());
 }
 
-/** `listsEverySample` says that a sample which the answer leaves out was not asked about. */
-export async function run(sql, { version, listsEverySample = false }) {
+function showRerun() {
+  byId("rerun").hidden = byId("keep").hidden || canWrite(shown.answer, byId("format").value);
+}
+
+export async function run(sql, version) {
   clearResult();
   running = new AbortController();
   const { signal } = running;
@@ -93,17 +94,17 @@ export async function run(sql, { version, listsEverySample = false }) {
     const answer = await query(sql, version, signal);
     const millis = Math.round(performance.now() - start);
     const [plots, versions] = await Promise.all([
-      plotsOf(answer, listsEverySample, signal),
-      get("v1/versions", signal),
+      plotsOf(sql, answer, signal),
+      watched(get("v1/versions", signal)),
     ]);
     signal.throwIfAborted();
-    byId("answer").replaceChildren(table(answer.names, answer.rows), ...plots);
+    byId("answer").replaceChildren(table(answer.names, answer.rows, answer.numeric), ...plots);
     const size = counted(answer.rows.length, "row");
     byId("summary").textContent = answer.whole
       ? `${size} from version ${answer.version} in ${millis} ms`
       : `Stopped after ${size} of version ${answer.version}. Download the answer to get all of it.`;
-    shown = { sql, version: answer.version };
-    byId("permalink").href = linkTo(shown);
+    shown = { sql, version: answer.version, answer };
+    byId("permalink").href = linkTo({ sql, version: answer.version });
     showAge(versions);
     setBusy(false);
   } catch (error) {
@@ -119,12 +120,19 @@ function setSaving(busy) {
   byId("download").disabled = busy;
 }
 
+async function fileOf({ sql, version, answer }, format, signal, progress) {
+  if (!canWrite(answer, format)) {
+    return download(sql, version, format, signal, progress);
+  }
+  // A token that has been revoked saves nothing.
+  await get("v1/queries", signal);
+  return write(answer, format);
+}
+
 async function save() {
   showError(null);
-  // Another answer may be shown by the time this one has arrived.
-  const { sql, version } = shown;
   const format = byId("format").value;
-  const name = `seqshard-version-${version}.${format}`;
+  const name = `seqshard-version-${shown.version}.${format}`;
   const progress = (bytes) => {
     byId("saved").textContent = `Downloading ${name}: ${megabytes(bytes)}`;
   };
@@ -132,12 +140,14 @@ async function save() {
   progress(0);
   setSaving(true);
   try {
-    const href = URL.createObjectURL(await download(sql, version, format, saving.signal, progress));
+    const href = URL.createObjectURL(await watched(fileOf(shown, format, saving.signal, progress)));
     html("a", { href, download: name }).click();
     URL.revokeObjectURL(href);
   } catch (error) {
     if (!saving.signal.aborted) {
-      throw error;
+      throw new Error(`The download of ${name} failed, and nothing was saved. ${error.message}`, {
+        cause: error,
+      });
     }
   } finally {
     setSaving(false);
@@ -145,6 +155,7 @@ async function save() {
 }
 
 byId("cancel").addEventListener("click", clearResult);
+byId("format").addEventListener("change", showRerun);
 byId("download").addEventListener("click", () => save().catch(showError));
 byId("stop-saving").addEventListener("click", () => saving.abort());
 byId("pin").addEventListener("click", () => pin().catch(showError));

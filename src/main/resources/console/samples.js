@@ -3,20 +3,45 @@
 import { query } from "./api.js";
 import { byId, counted, html, table } from "./dom.js";
 
-let samples = { names: [], rows: [] };
+/** The answer of this visit to the page, once it has come. */
+let samples;
 
-const tagsOf = (row) => row[samples.names.indexOf("tags")].toLowerCase().split(",");
+const cell = (row, name) => row[samples.names.indexOf(name)];
 
-/** A term that is some sample's tag means that tag, so "treated" does not find "untreated". */
+/** Tags differ by case, as in SQL, so another case will do only if it leaves no doubt. */
+function tagNamed(term) {
+  const alike = new Set(
+    samples.rows
+      .flatMap((row) => cell(row, "tags"))
+      .filter((tag) => tag.toLowerCase() === term.toLowerCase()),
+  );
+  return [...alike].find((tag) => tag === term || alike.size === 1);
+}
+
+const texts = (row) => [
+  cell(row, "sample"),
+  ...cell(row, "tracks"),
+  ...Object.entries(cell(row, "attributes")).map((pair) => pair.join("=")),
+];
+
+/** A term is a whole tag, or begins a word elsewhere, so "male" never finds "female". */
 function finder(term) {
-  return samples.rows.some((row) => tagsOf(row).includes(term))
-    ? (row) => tagsOf(row).includes(term)
-    : (row) => row.some((cell) => cell.toLowerCase().includes(term));
+  const tag = tagNamed(term);
+  if (tag) {
+    return (row) => cell(row, "tags").includes(tag);
+  }
+  const start = /^\p{L}/u.test(term) ? "(?<!\\p{L})" : "";
+  const word = new RegExp(start + term.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"), "iu");
+  return (row) => texts(row).some((text) => word.test(text));
 }
 
 function draw() {
-  const terms = byId("sample-filter").value.toLowerCase().split(",");
-  const finders = terms
+  if (!samples) {
+    byId("sample-list").replaceChildren();
+    return;
+  }
+  const finders = byId("sample-filter")
+    .value.split(",")
     .map((term) => term.trim())
     .filter(Boolean)
     .map(finder);
@@ -24,13 +49,14 @@ function draw() {
   const summary = `${rows.length} of ${counted(samples.rows.length, "sample")} in version ${samples.version}`;
   byId("sample-list").replaceChildren(
     html("p", { class: "hint" }, summary),
-    table(samples.names, rows),
+    table(samples.names, rows, samples.numeric),
   );
 }
 
-export async function openSamples() {
-  byId("sample-list").replaceChildren();
-  samples = await query("SELECT * FROM samples ORDER BY sample");
+export async function openSamples(_, visit) {
+  samples = undefined;
+  draw();
+  samples = await query("SELECT * FROM samples ORDER BY sample", undefined, visit);
   draw();
 }
 

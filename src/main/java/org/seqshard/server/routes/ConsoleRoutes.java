@@ -13,7 +13,9 @@ import org.seqshard.server.http.Route;
 public final class ConsoleRoutes {
   private static final List<String> FILES =
       List.of(
+          "answer.js",
           "api.js",
+          "census-sql.js",
           "census.js",
           "cluster.js",
           "console.css",
@@ -23,7 +25,8 @@ public final class ConsoleRoutes {
           "main.js",
           "plot.js",
           "result.js",
-          "samples.js");
+          "samples.js",
+          "silence.js");
   private static final Map<String, String> TYPES =
       Map.of(
           "html",
