@@ -207,6 +207,10 @@ paths:
           in: query
           schema: { type: string }
           description: Track options joined by &, such as type=gene&absent=skip
+        - name: options_bytes
+          in: query
+          schema: { type: integer, maximum: 16777216 }
+          description: The body starts with so many bytes of options, for more aliases than a URL holds
       requestBody: { $ref: "#/components/requestBodies/Upload" }
       responses:
         "200":

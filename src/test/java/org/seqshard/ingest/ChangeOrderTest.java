@@ -1,10 +1,14 @@
 package org.seqshard.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -16,16 +20,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.api.TrackTarget;
+import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.wire.Command;
@@ -185,6 +193,72 @@ class ChangeOrderTest {
             () -> taker.loads.commit(load, Optional.of(1L)), Thread::startVirtualThread);
     await(() -> builder.loads.tasks().contains(ONE_WAITS));
     return outcome;
+  }
+
+  @Test
+  void shortEditOfLongRecordsSharesItsCatalogEntryWithNoOtherChange() {
+    List<String> names = loadWithLongNotes(1100);
+    String track =
+        builder
+            .loads
+            .uploadTrack(
+                InputStream.nullInputStream(),
+                "t.bed",
+                RegionOptions.DEFAULT,
+                new TrackTarget.OfSample(names.getFirst()))
+            .upload();
+    var edits =
+        names.stream().map(name -> new Change.Sample(name, null, null, null, Map.of("t", track)));
+    var changes =
+        List.of(new Change(edits.toList(), false, null), cluster.upload(COHORT.samples(2, 3)));
+    var mostTickets = new AtomicInteger();
+    cluster.catalog.beforeSubmit =
+        command -> mostTickets.accumulateAndGet(command.getTicketsCount(), Math::max);
+    var since = Optional.of(cluster.catalog.state().version());
+
+    List<CompletableFuture<Outcome>> outcomes;
+    try (var _ = builder.loads.turns().take()) {
+      outcomes =
+          changes.stream()
+              .map(
+                  change ->
+                      CompletableFuture.supplyAsync(
+                          () -> builder.loads.commit(change, since), Thread::startVirtualThread))
+              .toList();
+      await(() -> builder.loads.tasks().contains("changes that wait for a build: 2"));
+    }
+
+    outcomes.forEach(outcome -> assertTrue(outcome.join().changed()));
+    assertEquals(1, mostTickets.get());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An edit's entry has whole records.",
+      withExceptions = AssertionError.class)
+  void retagOfManyLongRecordsFitsInACatalogEntry() {
+    var edits =
+        loadWithLongNotes(2200).stream()
+            .map(name -> new Change.Sample(name, null, List.of("t"), null, null));
+    var mostBytes = new AtomicInteger();
+    cluster.catalog.beforeSubmit =
+        command -> mostBytes.accumulateAndGet(command.build().getSerializedSize(), Math::max);
+
+    cluster.commit(new Change(edits.toList(), false, null));
+
+    assertTrue(mostBytes.get() <= Seat.MAX_COMMAND_BYTES);
+  }
+
+  private List<String> loadWithLongNotes(int samples) {
+    List<String> names = IntStream.range(0, samples).mapToObj(i -> "long" + i).toList();
+    var note = Map.of("note", "n".repeat(16_000));
+    for (List<String> some : Lists.partition(names, 440)) {
+      var fasta = new ByteArrayInputStream(">c\nGATTACAGATTACA\n".getBytes(UTF_8));
+      String genome = builder.loads.uploadGenome(fasta, "g.fa").upload();
+      var all = some.stream().map(name -> new Change.Sample(name, genome, null, note, null));
+      cluster.commit(new Change(all.toList(), false, null));
+    }
+    return names;
   }
 
   /** Returns the number of retags. */

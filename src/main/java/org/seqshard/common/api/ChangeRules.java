@@ -14,6 +14,9 @@ import org.seqshard.wire.SampleRecord;
 
 /** What a change must be like whatever is stored. The limits keep the catalog small. */
 public final class ChangeRules {
+  /** The largest body that a node reads into memory, which is any but an upload's. */
+  public static final int LARGEST_BODY_BYTES = 16 << 20;
+
   private static final int MOST_SAMPLES = 10_000;
   private static final int MOST_TRACKS = 100_000;
   private static final int LONGEST_NAME_CHARS = 255;
@@ -38,6 +41,11 @@ public final class ChangeRules {
     change.remove().forEach(name -> checkSampleName(name, names));
     limit(tracks, MOST_TRACKS, "tracks in one change");
     limit(chars, MOST_DESCRIPTION_CHARS_IN_ALL, "characters of tags and attributes in one change");
+  }
+
+  /** For what a client has yet to send. */
+  public static void checkBytes(long bytes, String what) {
+    limit(bytes, LARGEST_BODY_BYTES, "bytes " + what);
   }
 
   /**

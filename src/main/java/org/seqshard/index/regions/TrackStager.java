@@ -18,6 +18,8 @@ import org.seqshard.wire.FileRef;
 
 /** Takes one sample's track in any order, and makes a {@link StagedTrack} of it. */
 public final class TrackStager implements Consumer<Region>, AutoCloseable {
+  public static final int MAX_REGIONS_PER_BIN = CopyPlan.MAX_REGIONS_PER_BIN;
+
   // A small file of very long regions must not fill the disk with copies.
   private static final int USUAL_COPIES = 16;
   private static final long MAX_EXTRA_COPY_BYTES = 1L << 30;

@@ -70,8 +70,12 @@ public final class Batches {
     return calls;
   }
 
-  Optional<Outcome> build(Coordinator owner) {
-    var own = new Waiting(owner, Json.write(owner.change()).length, new CompletableFuture<>());
+  Optional<Outcome> build(Coordinator owner, Revision revision) {
+    // An edit is short, but its catalog entry has each sample's whole record.
+    int bytes =
+        Math.max(
+            Json.write(owner.change()).length, revision.toCommit().build().getSerializedSize());
+    var own = new Waiting(owner, bytes, new CompletableFuture<>());
     enqueue(own);
     try {
       return own.outcome().join();

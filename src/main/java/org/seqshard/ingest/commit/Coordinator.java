@@ -117,7 +117,7 @@ public final class Coordinator {
       state = catalog.current();
       Optional<String> builder = otherBuilder(state);
       Optional<Outcome> outcome =
-          builder.isPresent() ? handOver(builder.get(), state) : batches.build(this);
+          builder.isPresent() ? handOver(builder.get(), state) : batches.build(this, revision);
       if (outcome.isPresent()) {
         return outcome.get();
       }

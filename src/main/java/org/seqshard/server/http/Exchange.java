@@ -2,6 +2,7 @@ package org.seqshard.server.http;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
+import static org.seqshard.common.api.ChangeRules.LARGEST_BODY_BYTES;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -30,9 +31,6 @@ import org.seqshard.common.SeqshardException;
 /** One request and its reply, as a route sees them. */
 public final class Exchange {
   static final String CLIENT_LEFT = "The client went away.";
-
-  /** The largest body that is read into memory, which is any but an upload's. */
-  private static final int LARGEST_BODY_BYTES = 16 << 20;
 
   private static final Duration WATCHED_AFTER = Duration.ofMillis(200);
   private static final Duration HANG_UP_NOTICED = Duration.ofMillis(20);

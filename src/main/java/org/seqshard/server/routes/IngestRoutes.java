@@ -1,5 +1,7 @@
 package org.seqshard.server.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -10,7 +12,9 @@ import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.api.Change;
+import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.TemplateReceipt;
 import org.seqshard.common.api.TrackTarget;
@@ -25,6 +29,7 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
   private static final long LARGEST_UPLOAD_BYTES = 256L << 30;
   private static final int LARGEST_PIECE_BYTES = 4 << 20;
   private static final int STEP_BYTES = 1 << 16;
+  private static final int HEAP_BYTES_A_BYTE_OF_ALIASES = 12;
 
   public List<Route> routes() {
     return List.of(
@@ -99,8 +104,17 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
             ? new TrackTarget.OfSample(exchange.required("sample"))
             : new TrackTarget.OfUpload(
                 exchange.required("genome"), exchange.parameter("sample").orElse(null));
-    RegionOptions options = RegionOptions.decode(exchange.parameter("options").orElse(""));
-    exchange.sendJson(loads.uploadTrack(upload(exchange), fileName(exchange), options, target));
+    int ahead =
+        exchange.number("options_bytes", 0, ChangeRules.LARGEST_BODY_BYTES).orElse(0L).intValue();
+    try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The track's aliases")) {
+      if (ahead > 0) {
+        memory.take((long) HEAP_BYTES_A_BYTE_OF_ALIASES * ahead);
+      }
+      InputStream body = upload(exchange);
+      String inBody = new String(body.readNBytes(ahead), UTF_8);
+      var options = RegionOptions.decode(exchange.parameter("options").orElse("") + "&" + inBody);
+      exchange.sendJson(loads.uploadTrack(body, fileName(exchange), options, target));
+    }
   }
 
   private static InputStream upload(Exchange exchange) {

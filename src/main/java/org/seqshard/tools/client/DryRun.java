@@ -37,7 +37,9 @@ public final class DryRun {
     }
     for (TrackInput track : sample.tracks().values()) {
       try {
-        RegionSummary summary = track.read(contigs, _ -> {});
+        var pileups = new Pileups();
+        RegionSummary summary = track.read(contigs, pileups::count);
+        pileups.refuseAny(track, contigs);
         Remarks.on(sample.name(), track.file(), summary.regions(), summary.skipped())
             .forEach(progress::remark);
       } catch (SeqshardException e) {

@@ -2,7 +2,9 @@ package org.seqshard.tools.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,19 +20,26 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
+import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
 import org.seqshard.formats.sheet.Amendment;
 import org.seqshard.formats.sheet.SampleInput;
 
 /** Loads batches: uploads the files of each across the cluster, and commits them as one version. */
 public final class Loader implements AutoCloseable {
-  /** A round fails only if a node loses its uploads during it. */
+  /** Counts only rounds whose lost samples have all been sent again before. */
   private static final int ROUNDS = 10;
+
+  /** With short host names. A check by this refuses no batch that a cluster would take. */
+  private static final int SHORTEST_RECEIPT_CHARS = 160;
+
+  private static final int RECEIPTS_A_DISCARD = 10_000;
 
   /** Enough to fill a link when each node takes its uploads slowly, beside queries. */
   private static final int FEWEST_STREAMS = 16;
@@ -97,10 +106,23 @@ public final class Loader implements AutoCloseable {
 
   /** Refuses a batch that no cluster would take, before any of it is sent. */
   static void checkLimits(Stream<SampleFiles> samples) {
+    List<SampleFiles> all = samples.toList();
+    String receipt = "r".repeat(SHORTEST_RECEIPT_CHARS);
     var unsent =
-        samples.map(
-            s -> s.toChange(new SampleFiles.Sent(null, Maps.transformValues(s.tracks(), _ -> ""))));
-    ChangeRules.check(new Change(unsent.toList(), false, null));
+        all.stream()
+            .map(
+                s ->
+                    s.toChange(
+                        new SampleFiles.Sent(
+                            s.fasta() == null ? null : receipt,
+                            Maps.transformValues(s.tracks(), _ -> receipt))));
+    var change = new Change(unsent.toList(), false, null);
+    ChangeRules.check(change);
+    ChangeRules.checkBytes(
+        Json.write(change).length, "in the list of this batch's samples and files");
+    Set<RegionOptions> options = Sets.newIdentityHashSet();
+    all.forEach(sample -> sample.tracks().values().forEach(track -> options.add(track.options())));
+    options.forEach(one -> ChangeRules.checkBytes(one.encode().length(), "of aliases for a track"));
   }
 
   private Outcome commitWatched(Change change) {
@@ -139,22 +161,21 @@ public final class Loader implements AutoCloseable {
   public final class Batch {
     private final List<SampleFiles> samples;
     private final Map<String, SampleFiles.Sent> sent = new ConcurrentHashMap<>();
-    private final Set<String> resumed = new HashSet<>();
+    private final Set<String> sentAgain = new HashSet<>();
     private final Queue<String> receipts = new ConcurrentLinkedQueue<>();
 
     private Batch(List<SampleFiles> samples) {
       checkLimits(samples.stream());
       this.samples = samples;
       samples.forEach(sample -> notes.find(sample).ifPresent(earlier -> resume(sample, earlier)));
-      if (!resumed.isEmpty()) {
+      if (!sent.isEmpty()) {
         progress.remark(
-            "Going on after the %d samples that were sent before.".formatted(resumed.size()));
+            "Going on after the %d samples that were sent before.".formatted(sent.size()));
       }
     }
 
     private void resume(SampleFiles sample, SampleFiles.Sent earlier) {
       sent.put(sample.name(), earlier);
-      resumed.add(sample.name());
       receipts.addAll(earlier.receipts());
       progress.skipped(sample.bytes());
     }
@@ -218,8 +239,8 @@ public final class Loader implements AutoCloseable {
                   e.details().get("uploads") instanceof List<?> named
                       ? named
                       : List.copyOf(receipts));
-          // What an earlier run sent may all be gone, and an error names only so many.
-          round += resumed.removeAll(Set.copyOf(lost)) ? 0 : 1;
+          // All may be gone, as after a purge, and an error names only so many.
+          round += sentAgain.addAll(lost) ? 0 : 1;
         }
       }
     }
@@ -248,7 +269,9 @@ public final class Loader implements AutoCloseable {
       if (failure.code().httpStatus() < 500 && !receipts.isEmpty()) {
         samples.forEach(notes::remove);
         try {
-          client.send(Call.post("/v1/uploads/discard", receipts)).close();
+          for (List<String> some : Iterables.partition(receipts, RECEIPTS_A_DISCARD)) {
+            client.send(Call.post("/v1/uploads/discard", some)).close();
+          }
         } catch (SeqshardException e) {
           progress.remark(
               "The files sent so far stay on the nodes until they expire: " + e.getMessage());

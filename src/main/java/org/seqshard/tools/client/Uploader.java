@@ -1,5 +1,9 @@
 package org.seqshard.tools.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -23,6 +27,9 @@ final class Uploader implements AutoCloseable {
 
   /** Larger tracks go to other nodes than the few that have the template, and spare their links. */
   private static final long LEAST_BYTES_APART = 1 << 20;
+
+  /** Proxies commonly take URLs of 8 KiB, and a URL escapes the options once more. */
+  private static final int LONGEST_OPTIONS_IN_URL = 2 << 10;
 
   private final Client client;
   private final Progress progress;
@@ -182,13 +189,22 @@ final class Uploader implements AutoCloseable {
     }
 
     private String track(Turn turn, Call call, TrackInput track, BytesRead own) {
+      String options = track.options().encode();
+      boolean inUrl = options.length() <= LONGEST_OPTIONS_IN_URL;
+      byte[] ahead = inUrl ? new byte[0] : options.getBytes(UTF_8);
       Call upload =
-          call.with("options", track.options().encode()).with("file", track.file().name());
+          (inUrl ? call.with("options", options) : call.with("options_bytes", ahead.length))
+              .with("file", track.file().name());
       TrackReceipt receipt =
           WatchedFile.read(
               track.file(),
               own,
-              in -> client.send(turn.node(), upload.sending(() -> in)).json(TrackReceipt.class));
+              in -> {
+                var body = new SequenceInputStream(new ByteArrayInputStream(ahead), in);
+                return client
+                    .send(turn.node(), upload.sending(() -> body))
+                    .json(TrackReceipt.class);
+              });
       Remarks.on(sample.name(), track.file(), receipt.regions(), receipt.skipped())
           .forEach(progress::remark);
       receipts.accept(receipt.upload());

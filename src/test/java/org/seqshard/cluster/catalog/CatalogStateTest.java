@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.AddReplica;
 import org.seqshard.wire.AssignGroups;
@@ -255,6 +256,21 @@ class CatalogStateTest {
     join.getJoinNodesBuilder().addJoinsBuilder().setNode(upgraded);
 
     assertEquals(30, CatalogState.of(image.build()).apply(join.build()).head().getKeepDays());
+  }
+
+  @Test
+  @ExpectedToFail("Retention counts records, and not their bytes.")
+  void retaggingLongDescriptionsKeepsTheCatalogWithinAQuarterOfTheHeap() {
+    String note = "n".repeat(16_000);
+    var cohort =
+        IntStream.range(1, 2001)
+            .mapToObj(id -> sample(id, "S" + id).putAttributes("note", note).build())
+            .toList();
+    CatalogState state = state();
+    for (int hour = 0; hour < 10; hour++) {
+      state = committed(state, Duration.ofHours(hour), cohort);
+    }
+    assertTrue(state.toImage().getSerializedSize() < 256 << 20);
   }
 
   @Test

@@ -233,6 +233,15 @@ class LoaderTest {
   }
 
   @Test
+  void allThatWasLostIsSentAgainHowFewAnErrorNames() {
+    String[] names = IntStream.range(0, 15).mapToObj(i -> "s" + i).toArray(String[]::new);
+    Stream.of(names).forEach(name -> commitFaults.add(refusal(ErrorCode.UPLOAD_LOST, name)));
+
+    assertEquals(7, load(names).version());
+    assertEquals(30, uploads.size());
+  }
+
+  @Test
   void commitWhoseReplyIsLostIsSettledByRepeatingIt() {
     commitFaults.addAll(List.of(HANG_UP, refusal(ErrorCode.NO_QUORUM)));
 
