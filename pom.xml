@@ -6,7 +6,7 @@
 
   <groupId>org.seqshard</groupId>
   <artifactId>seqshard</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <name>seqshard</name>
   <description>SQL over motifs and annotated regions in thousands of assembled genomes</description>
 

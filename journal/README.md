@@ -2,6 +2,8 @@
 
 One entry for each design decision: the problem, the options tried and their numbers. Figures are those of the time; [the manual](../README.md#documentation) describes today's product.
 
+[bugs](bugs/README.md) has one entry for each bug: how it showed, its cause, the fix and the tries that failed.
+
 ## The index
 
 | entry | about |
