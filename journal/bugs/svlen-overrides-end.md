@@ -1,7 +1,7 @@
 # SVLEN wins over END
 
 **State:** fixed
-**Test:** `MisreadRegionsTest.vcfVersionDecidesBetweenEndAndLength`, `MisreadRegionsTest.dashForAltIsADeletion`
+**Test:** `MisreadRegionsTest.vcfVersionDecidesBetweenEndAndLength`, `MisreadRegionsTest.dashOrInsertedContigIsAnIndel`
 
 ## Who found it
 

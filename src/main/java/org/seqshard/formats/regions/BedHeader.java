@@ -53,7 +53,14 @@ final class BedHeader {
     return cells.size() >= 3
         && !Cells.hasPositions(cells)
         && ((START.matcher(cells.get(1)).find() && END.matcher(cells.get(2)).find())
+            || isFromAndTo(cells.get(1), cells.get(2))
             || cells.subList(1, 3).stream().allMatch(UNNAMED.asMatchPredicate()));
+  }
+
+  /** As in fromPos and toPos, where "to" alone would be a part of too many words. */
+  private static boolean isFromAndTo(String start, String end) {
+    return !start.equalsIgnoreCase(end)
+        && start.replaceFirst("(?i)from", "to").equalsIgnoreCase(end);
   }
 
   private static List<String> cells(String line) {

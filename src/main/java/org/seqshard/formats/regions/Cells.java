@@ -23,7 +23,7 @@ final class Cells {
     if (line.indexOf('"') < 0) {
       return line;
     }
-    boolean keep = line.startsWith("\"#") && hasPositions(TABS.limit(6).splitToList(line));
+    boolean keep = line.startsWith("\"#") && hasPositions(TABS.limit(8).splitToList(line));
     var plain = new StringJoiner("\t");
     for (String cell : Splitter.on('\t').split(line)) {
       plain.add(keep || cell.indexOf('"') < 0 ? cell : unquoted(cell.strip()));
@@ -57,7 +57,10 @@ final class Cells {
 
   /** Whether numbers stand where BED, VCF or GFF has a position, as in no line of column names. */
   static boolean hasPositions(List<String> cells) {
-    return isNumeric(cells, 1) || (isNumeric(cells, 3) && isNumeric(cells, 4));
+    return isNumeric(cells, 1)
+        || (isNumeric(cells, 3)
+            && isNumeric(cells, 4)
+            && cells.stream().skip(5).limit(2).anyMatch(Fields.STRANDS::contains));
   }
 
   private static boolean isNumeric(List<String> cells, int column) {

@@ -3,6 +3,7 @@ package org.seqshard.formats.regions;
 import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -46,6 +47,10 @@ final class GeneParts {
     String id = identity(row.attributes());
     String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
     Gene gene = waiting.get(key);
+    if (gene != null && isAnother(gene.first.row, row)) {
+      key += "\t" + row.name();
+      gene = waiting.get(key);
+    }
     if (gene != null) {
       waitingBytes -= gene.first.row.bytes();
       gene = joined(gene, part);
@@ -74,9 +79,16 @@ final class GeneParts {
     return Stream.of("ID", "transcript_id", "gene_id")
         .limit(attributes.containsKey("part") ? 3 : 1)
         .map(attributes::get)
-        .filter(id -> id != null && !id.isEmpty())
+        .filter(id -> id != null && Fields.optional(id) != null)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Annotations that were joined use each other's IDs, for genes with other names. */
+  private static boolean isAnother(Row first, Row row) {
+    return number(row) == null
+        && !Objects.equals(first.name(), row.name())
+        && Stream.of(first, row).noneMatch(r -> Objects.equals(r.name(), r.attributes().get("ID")));
   }
 
   /** NCBI writes part=1 or part=1/3, in the order of transcription. */

@@ -61,7 +61,7 @@ final class RowChoice {
     String transcript =
         Stream.of("transcript_id", "Parent", "ID")
             .map(row.attributes()::get)
-            .filter(id -> id != null && !id.isEmpty())
+            .filter(id -> id != null && Fields.optional(id) != null)
             .findFirst()
             .orElse(null);
     if (transcript != null && !transcripts.add(row.chrom() + "\t" + transcript)) {

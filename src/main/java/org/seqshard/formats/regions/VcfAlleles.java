@@ -12,20 +12,28 @@ final class VcfAlleles {
   static final String MIXED = "MIXED";
 
   private static final Pattern LETTERS = Pattern.compile("(?i)[ACGTURYSWKMBDHVNX]++");
+  private static final Pattern INSERTED_CONTIG = Pattern.compile("(?i)[ACGTN]*+<[^<>]++>[ACGTN]*+");
 
   private VcfAlleles() {}
+
+  /** DUP for {@code <DUP:TANDEM>}; empty for an allele that is no symbol. */
+  static String symbol(String allele) {
+    return allele.startsWith("<") && allele.endsWith(">")
+        ? allele.substring(1, allele.length() - 1).split(":", 2)[0]
+        : "";
+  }
 
   static String type(String ref, String allele) {
     if (allele.equals("<*>") || allele.equals("<NON_REF>") || allele.equals(".")) {
       return BLOCK;
     } else if (allele.startsWith("<") && allele.endsWith(">")) {
-      return allele.substring(1, allele.length() - 1).split(":", 2)[0];
+      return symbol(allele);
     } else if (allele.equals("*")) {
       return "OVERLAP";
     } else if (allele.contains("[") || allele.contains("]") || allele.contains(".")) {
       return "BND";
-    } else if (allele.equals("-")) {
-      // As MAF and ANNOVAR write a deletion of all of REF.
+    } else if (allele.equals("-") || INSERTED_CONTIG.matcher(allele).matches()) {
+      // MAF and ANNOVAR write a dash for a deletion of all of REF.
       return "INDEL";
     } else if (!LETTERS.matcher(allele).matches()) {
       throw new Refusal(

@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.formats.text.Refusal;
@@ -130,7 +128,7 @@ final class VcfRows implements RowParser {
   /**
    * Where a symbolic allele ends; zero if the record does not say. From VCF 4.4 on SVLEN is its
    * length. Before, it is the change in length: 0 for an inversion, and twice the span for two more
-   * copies. END is then right, except that it belongs to the longest of several deletions.
+   * copies. END is then right, except that it belongs to the longest of several alleles.
    */
   private long symbolEnd(
       long position,
@@ -141,22 +139,17 @@ final class VcfRows implements RowParser {
       boolean oneContig) {
     List<String> lengths = Fields.split(COMMAS, info.getOrDefault("SVLEN", "."), "lengths");
     boolean hasEnd = oneContig && !isMissing(info.getOrDefault("END", "."));
-    if (SPANNING.contains(type)
-        && (lengthIsSpan || !hasEnd || isShorterDeletion(allele, alleles, lengths))) {
-      long length = length(lengths, allele);
-      if (length > 0) {
-        return position + length;
-      }
+    boolean byLength = lengthIsSpan || !hasEnd;
+    long length =
+        SPANNING.contains(type) && (byLength || severalSpan(alleles)) ? length(lengths, allele) : 0;
+    if (length > 0) {
+      return byLength ? position + length : Math.min(position + length, statedEnd(position, info));
     }
     return hasEnd ? statedEnd(position, info) : 0;
   }
 
-  private static boolean isShorterDeletion(int allele, List<String> alleles, List<String> lengths) {
-    IntPredicate deletes = i -> alleles.get(i).startsWith("<DEL");
-    return deletes.test(allele)
-        && IntStream.range(0, alleles.size())
-            .filter(i -> i != allele && deletes.test(i))
-            .anyMatch(i -> length(lengths, i) > length(lengths, allele));
+  private static boolean severalSpan(List<String> alleles) {
+    return alleles.stream().filter(alt -> SPANNING.contains(VcfAlleles.symbol(alt))).count() > 1;
   }
 
   private static long length(List<String> lengths, int allele) {

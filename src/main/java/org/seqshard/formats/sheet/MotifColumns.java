@@ -27,6 +27,10 @@ record MotifColumns(int letters, int name) {
           "motif|(.*[ _.-])?seq(uence)?|(s?g|cr|s[hi])?[rd]na|guide|(proto)?spacer|primer|probe|oligo"
               + "|barcode|pattern|consensus");
 
+  private static final Predicate<String> OF_GENES =
+      named("(.*[ _.-])?(gene|symbol|factor|tf|protein)([ _.-]?(name|symbol|id))?");
+  private static final int LONGEST_GENE_OF_LETTERS = 8;
+
   /** Most telling first. */
   private static final List<Predicate<String>> OF_NAMES =
       Stream.of(
@@ -41,6 +45,10 @@ record MotifColumns(int letters, int name) {
   /** Whether a cell could be a motif, though not as a header's word for one, such as gRNA. */
   static boolean mayBeMotif(String cell) {
     return cell.length() > 2 && LETTERS.matcher(cell).matches() && !OF_LETTERS.test(cell);
+  }
+
+  static boolean namesLetters(String title) {
+    return OF_LETTERS.test(title);
   }
 
   /** Empty if the first row is no header. */
@@ -87,7 +95,23 @@ record MotifColumns(int letters, int name) {
     }
     return other != name
         && !MOTIF.or(SEQUENCE).test(own)
+        && !holdsGenes(other, title, rows)
         && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell));
+  }
+
+  /** KRAS and many other genes are spelled with IUPAC letters. */
+  private boolean holdsGenes(int other, String title, List<List<String>> rows) {
+    return OF_GENES.test(title)
+        || longest(rows, other) <= Math.min(LONGEST_GENE_OF_LETTERS, longest(rows, letters) / 2);
+  }
+
+  private static int longest(List<List<String>> rows, int column) {
+    return rows.stream()
+        .map(row -> cell(row, column))
+        .filter(LETTERS.asMatchPredicate())
+        .mapToInt(String::length)
+        .max()
+        .orElse(0);
   }
 
   /** A slip of a finger must not pass a column over for another. */

@@ -67,7 +67,11 @@ public final class MotifFile {
   }
 
   private void readTable(List<SheetTable.Line> all) {
-    boolean spaced = all.stream().anyMatch(row -> !row.commented() && isSpaced(row));
+    // "Target Sequence" may be the name of the only column.
+    boolean spaced =
+        all.stream()
+            .filter(row -> !row.commented() && !MotifColumns.namesLetters(row.cells().getFirst()))
+            .anyMatch(MotifFile::isSpaced);
     var rows =
         all.stream()
             .map(row -> spaced || isNumbered(row.cutAtSpaces()) ? row.cutAtSpaces() : row)

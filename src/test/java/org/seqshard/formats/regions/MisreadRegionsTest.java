@@ -104,6 +104,9 @@ class MisreadRegionsTest {
         arguments("a", gtf.replace(' ', '\u00a0'), gtf),
         arguments("a", "track type=\"bedGraph\"\nchr1|1|2|3", "track type=bedGraph\nchr1|1|2|3"),
         arguments("a", "V1|V2|V3\nchr1|1|2", "chr1|1|2"),
+        arguments("a", "chr|fromPos|toPos\nchr1|1|2", "chr1|1|2"),
+        arguments("a", "target|alifrom|alito\nchr1|1|2", "chr1|1|2"),
+        arguments("a.bed", "chr|start|end|101|102\nchr1|1|2|7|8", "chr1|1|2|7|8"),
         arguments("a", "chr start end\nchr1|1|2\nchr start end\nchr1|3|4", "chr1|1|2\nchr1|3|4"),
         arguments("a", "# converted from tool output, which was 1-based\nchr1|1|2", "chr1|1|2"),
         arguments("a.bed", "chr|start|end\n1|100|200|500", "1|100|200|500"));
@@ -177,7 +180,12 @@ class MisreadRegionsTest {
         "4.2 <DEL> SVLEN=-50.0 1 99-150",
         "4.2 <DEL>,<DEL> END=300;SVLEN=-50,-200 1 99-150",
         "4.2 <DEL>,<DEL> END=300;SVLEN=-50,-201 2 99-300",
-        "4.2 <DEL>,<DUP> END=300;SVLEN=-200,400 2 99-300"
+        "4.2 <DEL>,<DUP> END=300;SVLEN=-200,400 2 99-300",
+        "4.2 <DEL>,<DUP> END=300;SVLEN=-50,200 1 99-150",
+        "4.2 <DEL>,<DUP> END=300;SVLEN=-200,50 2 99-150",
+        "4.2 <DEL>,<INV> END=300;SVLEN=-50,0 1 99-150",
+        "4.2 <DEL>,<INV> END=300;SVLEN=-50,0 2 99-300",
+        "4.2 <DEL>,<NON_REF> END=300;SVLEN=-199 1 99-300"
       })
   void vcfVersionDecidesBetweenEndAndLength(
       String version, String alt, String info, String call, String place) throws IOException {
@@ -188,9 +196,10 @@ class MisreadRegionsTest {
     assertEquals(place, places("a", text));
   }
 
-  @Test
-  void dashForAltIsADeletion() throws IOException {
-    assertEquals("INDEL", read("a.vcf", "chr1|1|.|T|-|.|.|.").getFirst().type());
+  @ParameterizedTest
+  @ValueSource(strings = {"-", "T<ctg1>", "<ctg1>T"})
+  void dashOrInsertedContigIsAnIndel(String alt) throws IOException {
+    assertEquals("INDEL", read("a.vcf", "chr1|1|.|T|" + alt + "|.|.|.").getFirst().type());
   }
 
   @Test
@@ -208,7 +217,11 @@ class MisreadRegionsTest {
         "+|.|ID=g +|.|ID=g 90-105",
         "-|.|ID=g -|.|ID=g 395-410",
         "+|.|ID=g;part=2/2 -|.|ID=g;part=1/2 395-410",
-        "+|.|ID=a;Name=g +|.|ID=b;Name=g 90-105,290-305"
+        "+|.|ID=a;Name=g +|.|ID=b;Name=g 90-105,290-305",
+        "+|.|ID=. +|.|ID=. 90-105,290-305",
+        "+|.|ID=g;Name=a -|.|ID=g;Name=b 90-105,395-410",
+        "+|.|ID=g;Name=a +|.|ID=g 90-105",
+        "+|.|ID=g;Name=a;part=1 +|.|ID=g;Name=b;part=2 90-105"
       })
   void geneInPartsHasOnePromoter(String low, String high, String promoters) throws IOException {
     String first = "chr1|.|gene|101|200|.|" + low + "\n";

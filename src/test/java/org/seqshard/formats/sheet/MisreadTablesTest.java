@@ -46,12 +46,22 @@ class MisreadTablesTest {
         "name,flank_seq,motif~g1,ACGTACGTACGT,GAATTCGA",
         "name,seq,guide~g1,GAATTCGA,GAATTCGA",
         "name,motif~name,motif~g1,GAATTCGA,",
+        "id,sgRNA,gene~g1,GAATTCGA,ACADS",
+        "id,sgRNA,target~g1,GAATTCGA,KRAS",
         "g1 GAATTCGA",
         "# cut sites~name motif~g1  GAATTCGA",
         "# cut sites~>g1~GAAT TCGA~; checked"
       })
   void motifListGivesTheLettersThatItMeans(String text) throws IOException {
     assertEquals(List.of(new MotifFile.Entry("g1", "GAATTCGA")), MotifFile.read(write("m", text)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Target Sequence", "guide seq", "# guides~\"sgRNA target sequence\""})
+  void onlyColumnMayHaveSpacesInItsName(String header) throws IOException {
+    assertEquals(
+        List.of(new MotifFile.Entry("GAATTCGA", "GAATTCGA")),
+        MotifFile.read(write("m", header + "~GAATTCGA")));
   }
 
   @ParameterizedTest
