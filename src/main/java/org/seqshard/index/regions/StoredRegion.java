@@ -1,6 +1,7 @@
 package org.seqshard.index.regions;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Region;
 import org.seqshard.index.filter.FieldBytes;
@@ -26,6 +27,12 @@ public record StoredRegion(long start, long end, int strand, byte[] @Nullable []
       FieldBytes.encode(region.attributes())
     };
     return new StoredRegion(region.start(), region.end(), region.strand().code(), details);
+  }
+
+  StoredRegion withAttributes(Map<String, String> attributes) {
+    byte[] @Nullable [] changed = details.clone();
+    changed[DETAILS.indexOf(Field.ATTRIBUTES)] = FieldBytes.encode(attributes);
+    return new StoredRegion(start, end, strand, changed);
   }
 
   byte @Nullable [] name() {

@@ -1,10 +1,11 @@
 package org.seqshard.index.regions;
 
-import com.google.common.hash.HashCode;
+import com.google.common.collect.Ordering;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Region;
@@ -30,12 +31,19 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
   private final LabelSorter labels;
   private final ByteWriter bytes = new ByteWriter();
   private BigInteger sumOfHashes = BigInteger.ZERO;
+  private BigInteger sumAsWritten = BigInteger.ZERO;
   private long spareCopyBytes = MAX_EXTRA_COPY_BYTES;
   private long regions;
   private long longest;
 
-  /** The digest is of the regions with all their fields, whatever their order. */
-  public record Staged(FileRef file, long regions, long longest, ByteString digest) {}
+  /**
+   * The file, and what identifies its content.
+   *
+   * @param digest of the regions with all their fields, whatever the order of rows and attributes
+   * @param digestAsWritten with the attributes in the file's order, as stored up to release 0.2.0
+   */
+  public record Staged(
+      FileRef file, long regions, long longest, ByteString digest, ByteString digestAsWritten) {}
 
   /** The bins are all those of the sample. */
   public TrackStager(List<Bin> bins, int halo, FileStore store) {
@@ -62,17 +70,30 @@ public final class TrackStager implements Consumer<Region>, AutoCloseable {
       copies.add(CopyPlan.fileOrder(bin), region.start(), payload);
     }
     labels.addRegion(region.name(), reached);
-    HashCode own = Hashing.sha256().hashBytes(bytes.text(region.chrom()).toArray());
-    sumOfHashes = sumOfHashes.add(new BigInteger(1, own.asBytes()));
+    BigInteger own = hash(region.chrom(), stored);
+    sumAsWritten = sumAsWritten.add(own);
+    if (!Ordering.natural().isOrdered(region.attributes().keySet())) {
+      own = hash(region.chrom(), stored.withAttributes(new TreeMap<>(region.attributes())));
+    }
+    sumOfHashes = sumOfHashes.add(own);
     regions++;
     longest = Math.max(longest, region.end() - region.start());
+  }
+
+  private BigInteger hash(String chrom, StoredRegion region) {
+    byte[] all = region.writeTo(bytes.clear()).text(chrom).toArray();
+    return new BigInteger(1, Hashing.sha256().hashBytes(all).asBytes());
   }
 
   public Staged finish() {
     try (var out = store.create(FileKind.STAGED_TRACK)) {
       StagedTrack.write(plan, copies, labels, out);
       return new Staged(
-          out.finish(), regions, longest, ByteString.copyFrom(sumOfHashes.toByteArray()));
+          out.finish(),
+          regions,
+          longest,
+          ByteString.copyFrom(sumOfHashes.toByteArray()),
+          ByteString.copyFrom(sumAsWritten.toByteArray()));
     }
   }
 

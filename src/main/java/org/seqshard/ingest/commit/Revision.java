@@ -1,6 +1,5 @@
 package org.seqshard.ingest.commit;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -225,9 +224,10 @@ final class Revision {
     }
   }
 
-  private static boolean isSame(@Nullable TrackRecord track, String receipt) {
-    ByteString digest = Receipts.parse(receipt, FileKind.STAGED_TRACK).getDigest();
-    return track != null && track.getDigest().equals(digest);
+  static boolean isSame(@Nullable TrackRecord track, String receipt) {
+    Upload upload = Receipts.parse(receipt, FileKind.STAGED_TRACK);
+    return track != null
+        && List.of(upload.getDigest(), upload.getDigestAsWritten()).contains(track.getDigest());
   }
 
   private static SeqshardException conflict(SampleRecord old, String difference) {

@@ -181,6 +181,7 @@ public final class Staging {
           Upload.newBuilder()
               .setFile(staged.file())
               .setDigest(staged.digest())
+              .setDigestAsWritten(staged.digestAsWritten())
               .setRegions(staged.regions())
               .setLongestRegion(staged.longest())
               .setCut(genome.cut())

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.sheet.SampleSheet;
@@ -42,9 +41,6 @@ class ExportTrackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A track's digest depends on the order.",
-      withExceptions = SeqshardException.class)
   void trackWithItsAttributesInAnotherOrderIsTheSameTrack(@TempDir Path folder) throws IOException {
     Files.writeString(folder.resolve("g.fa"), ">c\nACGTACGTACGT\n");
     Path sheet = Files.writeString(folder.resolve("s.csv"), "sample,fasta,track:p\nS,g.fa,a.gff\n");
