@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.cluster.catalog.images.Images;
@@ -28,6 +29,7 @@ import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Remains;
 import org.seqshard.wire.SeatRecord;
 import org.seqshard.wire.Standing;
+import org.seqshard.wire.VersionRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -255,15 +257,20 @@ public final class Regrouping {
         .orElse(LedgerImage.newBuilder().setCatalog(known).build());
   }
 
-  /** A deposed leader's log can be the longer one, and yet lack a version or have another. */
+  /**
+   * A deposed leader's log can be the longer one, and yet lack a version or have another. Only the
+   * date of its commit tells one from another: the rest of a version's record can change.
+   */
   private static boolean mayFollow(CatalogHead log, CatalogHead known) {
     return log.getIndex() >= known.getIndex()
         && log.getVersion() >= known.getVersion()
-        && log.getVersionsList().stream()
-            .filter(version -> version.getVersion() == known.getVersion())
-            .allMatch(
-                version ->
-                    known.getVersionsCount() == 0 || known.getVersionsList().contains(version));
+        && Stream.of(log, known)
+                .flatMap(head -> head.getVersionsList().stream())
+                .filter(version -> version.getVersion() == known.getVersion())
+                .map(VersionRecord::getCommittedMillis)
+                .distinct()
+                .count()
+            <= 1;
   }
 
   private static List<String> voters(LedgerImage ledger) {

@@ -35,6 +35,17 @@ class RegroupingTest {
   }
 
   @Test
+  void logInWhichAPinnedVersionHasSinceBeenReplacedIsNoFork() {
+    CatalogImage known = state(10, 1, 100);
+    var log = state(14, 3, 300).toBuilder();
+    log.getHeadBuilder()
+        .addVersions(0, known.getHead().getVersions(0).toBuilder().setReplacedMillis(200));
+
+    assertEquals(
+        log.build(), Regrouping.best(List.of(remains(1, log.build(), known))).getCatalog());
+  }
+
+  @Test
   void committedVersionBeatsALongerLogThatHasAnother() {
     CatalogImage known = state(10, 2, 200);
     for (CatalogImage log : List.of(state(12, 1, 100), state(12, 2, 150))) {
