@@ -17,13 +17,32 @@ const CLIENTS = [
   ["Rscript", join(root, "examples/query.R")],
 ];
 
+const servers = [];
+after(() => servers.map((server) => server.close()));
+
+/** Returns the variables that make a client call it with the cluster's token. */
+async function listen(handle) {
+  const server = createServer(handle).listen(0, "127.0.0.1");
+  servers.push(server);
+  await once(server, "listening");
+  return { ...cluster, SEQSHARD_URL: `http://127.0.0.1:${server.address().port}` };
+}
+
+/** Lets a node answer the greeting, and handles all other calls itself. */
+const behindAGreeting = (handle) =>
+  listen(async (request, reply) => {
+    if (request.url.startsWith("/hello")) {
+      reply.end(await (await fetch(url.split(",")[0] + request.url)).text());
+    } else {
+      handle(request, reply);
+    }
+  });
+
 /** Answers as a node does that fails after its first rows. */
-const breaking = createServer((_, reply) => {
+const broken = await behindAGreeting((_, reply) => {
   reply.writeHead(200, { "Seqshard-Version": 1 });
   reply.write('{"columns":[{"name":"n","type":"integer"}],"rows":[[1],[2]', () => reply.destroy());
-}).listen(0, "127.0.0.1");
-await once(breaking, "listening");
-after(() => breaking.close());
+});
 
 for (const [program, recipe] of CLIENTS) {
   test(`${program} gets the rows that the command line does`, async () => {
@@ -47,13 +66,34 @@ for (const [program, recipe] of CLIENTS) {
     assert.equal(first, '1,"a, ""b""",9007199254740993');
   });
 
-  // Expected to fail. Only the command line has a listener prove itself first.
-  test(`${program} still sends its token to any listener over http`, async () => {
-    const stranger = { SEQSHARD_URL: `http://127.0.0.1:${breaking.address().port}` };
-    const request = once(breaking, "request");
-    await run(program, [recipe, "SELECT 1"], { ...stranger, SEQSHARD_TOKEN: "mine" });
+  test(`${program} gives a stranger on an http port neither token nor query`, async () => {
+    const heard = [];
+    const stranger = await listen((request, reply) => {
+      heard.push([request.method, request.headers.authorization]);
+      reply.end('{"run":"r","direct":true,"proof":"00"}');
+    });
 
-    assert.equal((await request)[0].headers.authorization, "Bearer mine");
+    const { stderr } = await run(program, [recipe, "SELECT 1"], stranger);
+
+    assert.deepEqual(heard, [["GET", undefined]]);
+    assert.match(stderr, /has not proved itself/);
+  });
+
+  test(`${program} works through a proxy, and prints large integers in full`, async () => {
+    const proxy = await behindAGreeting((_, reply) => {
+      reply.end('{"columns":[{"name":"n","type":"integer"}],"rows":[[3000000000]]}');
+    });
+
+    assert.equal(await succeed(program, [recipe, "SELECT 1"], proxy), "n\n3000000000\n");
+  });
+
+  test(`${program} is told that its token is unknown`, async () => {
+    const { stderr } = await run(program, [recipe, "SELECT 1"], {
+      ...cluster,
+      SEQSHARD_TOKEN: "x",
+    });
+
+    assert.match(stderr, /token/);
   });
 
   test(`${program} raises the node's message`, async () => {
@@ -85,10 +125,6 @@ test("an empty SEQSHARD_CA does not turn Python's check of certificates off", as
 
 for (const [program, first] of [...CLIENTS, [launcher, "query"]]) {
   test(`${program} fails on a broken transfer`, async () => {
-    const broken = {
-      SEQSHARD_URL: `http://127.0.0.1:${breaking.address().port}`,
-      SEQSHARD_TOKEN: "any",
-    };
     const { code, stderr } = await run(program, [first, "SELECT 1"], broken);
     assert.notEqual(code, 0);
     assert.match(stderr, /Connection broken|transfer|Lost contact/);

@@ -27,6 +27,17 @@ test("a wrong token is refused", async () => {
   assert.ok(await editor.locator("#sql").isHidden());
 });
 
+test("known bug: a stranger who takes the node's port can read the tab's token", async () => {
+  const page = await open(link("SELECT 1"));
+  await shownAsTsv(page);
+
+  const body = "<script>document.write(sessionStorage.token)</script>";
+  await page.route("**", (route) => route.fulfill({ contentType: "text/html", body }));
+  await page.reload();
+
+  assert.equal(await page.locator("body").innerText(), token);
+});
+
 test("the census form runs the SQL that it shows, plots it and downloads it", async () => {
   const page = await open();
   await page.getByLabel("Motif").fill("TATAWAWRGC");

@@ -1,16 +1,35 @@
 # A query as a data frame. Try it: Rscript query.R 'SELECT sample, bases FROM samples'
 
+.answer <- function(url, request = curl::new_handle()) {
+  reply <- curl::curl_fetch_memory(url, request)
+  # A transfer that broke is not JSON.
+  answer <- jsonlite::parse_json(rawConnection(reply$content), bigint_as_char = TRUE)
+  if (reply$status_code != 200) stop(answer$error$message)
+  answer
+}
+
+# Anyone can listen at an http:// URL, so a node first proves that it knows the token's hash.
+.require_node <- function(url) {
+  hex <- function(bytes) paste(as.raw(bytes), collapse = "")
+  key <- as.raw(openssl::sha256(charToRaw(Sys.getenv("SEQSHARD_TOKEN"))))
+  nonce <- hex(openssl::rand_bytes(32))
+  name <- sub("//localhost:", "//127.0.0.1:", url, fixed = TRUE)
+  hello <- .answer(paste0(url, "/hello?user=", hex(key[1:8]), "&nonce=", nonce, "&url=", curl::curl_escape(name)))
+  text <- paste("proof", nonce, name, hello$run, tolower(hello$direct), sep = "\n")
+  if (!identical(hello$proof, hex(openssl::sha256(charToRaw(text), key = key)))) {
+    stop(url, " has not proved itself.")
+  }
+}
+
 query <- function(sql) {
+  url <- sub("/+$", "", trimws(sub(",.*", "", Sys.getenv("SEQSHARD_URL"))))
+  if (!startsWith(tolower(url), "https:")) .require_node(url)
   # With no locale, R would write each byte of a letter such as alpha as <ce>.
   if (Encoding(sql) == "unknown" && validUTF8(sql)) Encoding(sql) <- "UTF-8"
   request <- curl::new_handle(copypostfields = charToRaw(enc2utf8(sql)))
   curl::handle_setheaders(request, Authorization = paste("Bearer", Sys.getenv("SEQSHARD_TOKEN")))
   if (nzchar(Sys.getenv("SEQSHARD_CA"))) curl::handle_setopt(request, cainfo = Sys.getenv("SEQSHARD_CA"))
-  url <- paste0(sub(",.*", "", Sys.getenv("SEQSHARD_URL")), "/v1/query?format=json")
-  reply <- curl::curl_fetch_memory(url, request)
-  # A transfer that broke is not JSON.
-  answer <- jsonlite::parse_json(rawConnection(reply$content), bigint_as_char = TRUE)
-  if (reply$status_code != 200) stop(answer$error$message)
+  answer <- .answer(paste0(url, "/v1/query?format=json"), request)
   names <- sapply(answer$columns, `[[`, "name")
   column <- function(i) {
     type <- answer$columns[[i]]$type
@@ -27,6 +46,7 @@ query <- function(sql) {
 }
 
 if (sys.nframe() == 0) {
+  options(scipen = 15) # 3000000000, not 3e+09
   frame <- query(commandArgs(TRUE))
   cells <- function(values) {
     text <- if (is.list(values)) vapply(values, paste, "", collapse = ";") else paste(values)

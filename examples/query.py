@@ -1,10 +1,32 @@
 """A query as a pandas data frame. Try it: python3 query.py 'SELECT * FROM samples'"""
 
+import hashlib
+import hmac
 import os
+import secrets
 import sys
 
 import pandas
 import requests
+
+
+def _answer(reply):
+    answer = reply.json()  # A transfer that broke is not JSON, so it raises.
+    if not reply.ok:
+        raise RuntimeError(answer["error"]["message"])
+    return answer
+
+
+def _require_node(url):
+    """Anyone can listen at an http:// URL, so a node first proves that it knows the token's hash."""
+    key = hashlib.sha256(os.environ["SEQSHARD_TOKEN"].encode()).digest()
+    nonce, name = secrets.token_hex(), url.replace("//localhost:", "//127.0.0.1:")
+    hello = _answer(
+        requests.get(url + "/hello", {"user": key[:8].hex(), "nonce": nonce, "url": name})
+    )
+    text = "\n".join(["proof", nonce, name, hello["run"], str(hello["direct"]).lower()])
+    if hello["proof"] != hmac.digest(key, text.encode(), "sha256").hex():
+        raise RuntimeError(url + " has not proved itself.")
 
 
 def _with_token(request):
@@ -22,15 +44,16 @@ def _column(kind, values):
 
 
 def query(sql):
+    url = os.environ["SEQSHARD_URL"].split(",")[0].strip().rstrip("/")
+    if not url.lower().startswith("https:"):
+        _require_node(url)
     reply = requests.post(
-        os.environ["SEQSHARD_URL"].split(",")[0] + "/v1/query?format=json",
+        url + "/v1/query?format=json",
         data=sql.encode(),
         auth=_with_token,
         verify=os.environ.get("SEQSHARD_CA") or True,
     )
-    answer = reply.json()  # A transfer that broke is not JSON, so it raises.
-    if not reply.ok:
-        raise RuntimeError(answer["error"]["message"])
+    answer = _answer(reply)
     return pandas.DataFrame(
         {
             column["name"]: _column(column["type"], [row[i] for row in answer["rows"]])
