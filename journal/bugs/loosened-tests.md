@@ -29,6 +29,28 @@ With the old limit, a stalled disk took 14.4, 16.5 and 12.6 s. A trace of the or
 - A rate without a floor is wrong: a replica that already has its files answers a large order at once, and would set the rate to nothing.
 - Counting a node whose spread hangs as stuck would blame the sound sender for its stalled receiver.
 
+## Review of the tests changed since `bdbe2ca`
+
+A model-run reviewer who had written none of them read every change to an existing test. Three asked less than before, and are as strict again.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `SilentDamageTest.fileCutShortFailsItsReadersAndIsNotHeld` | It had shown that a query's read makes the store give a file up. `holds` sees a cut for itself, so it passed with that report taken out. | `fileIsNotHeldOnceAQueryHasMetItsDamage` uses damage that only a read can find, and fails without the report. |
+| `UpkeepTest.drainingNeverLeavesTooFewCopies` | The second drain is now refused, so upkeep never met two drained nodes. | It also writes that state into the catalog, as an earlier release could have. |
+| `PostgresAgreesTest` | An internal error passed if its message had a word such as `ROLLUP`. | The old conditions hold beside the new list. |
+
+The others are as strict, or follow a behaviour that was changed on purpose:
+
+| tests | change |
+| --- | --- |
+| `FileStoreTest`, `MappingsTest` | A damaged file stays, so they ask `holds` in place of `has`. One asks before and after the read. |
+| `BackupTest`, `PurgeTest`, `VoterFaultsTest`, `ClientTest`, `LoaderTest`, `RegionReaderTest`, `CatalogStateTest` | An exact expectation gave way to another, or a drained leader's cluster has one copy so that the drain is allowed. |
+| `StandardQueries` | It draws more kinds of query, so a seed gives others. Percentiles leave out the infinities, which are new. |
+| the console's slow download | BED in place of CSV, compared with the command line's output. |
+| `ShardRequests`, `ShardLimitsTest` | An error on a stream is ignored, but a shard never sends one. The cluster is shared between tests. |
+
+No limit, wait or seed was eased.
+
 ## What is left
 
 Seed 10 of the long build takes about 1.6 times the calm time, where the test asks for 1.5. Its build is sound, which a second test holds it to. That is a matter of speed, and was not worked on.

@@ -2,6 +2,7 @@ package org.seqshard.query.shard;
 
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.seqshard.index.store.FileFormat.BLOCK_BYTES;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -152,15 +154,43 @@ class SilentDamageTest {
     return flips;
   }
 
+  /** Copies the request's files to the store. */
+  private static ShardRequest scanIn(FileStore store) throws IOException {
+    ShardRequest request =
+        requests.stream().filter(ShardRequest::hasScan).findFirst().orElseThrow();
+    for (FileRef file : request.getRanges(0).getFilesList()) {
+      Files.copy(node.store.path(file.getName()), store.path(file.getName()));
+    }
+    return request;
+  }
+
+  /** Repair goes by what is held, and nothing but a read can tell it of this damage. */
+  @Test
+  void fileIsNotHeldOnceAQueryHasMetItsDamage(@TempDir Path other) throws IOException {
+    var store = FileStore.scratch(other);
+    ShardRequest request = scanIn(store);
+    List<FileRef> files = request.getRanges(0).getFilesList();
+    assertTrue(files.stream().allMatch(store::holds));
+    try (var shard = new ShardService(store, Rumours.NONE)) {
+      assertEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
+      for (FileRef file : files) {
+        byte[] flips = new byte[(int) file.getBytes() - HEADER_BYTES];
+        Arrays.fill(flips, (byte) 1);
+        BitRot.flip(store.path(file.getName()), HEADER_BYTES, flips);
+      }
+      assertTrue(files.stream().allMatch(store::holds));
+
+      assertNotEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
+
+      assertFalse(files.stream().allMatch(store::holds));
+    }
+  }
+
   @Test
   void fileCutShortFailsItsReadersAndIsNotHeld(@TempDir Path other) throws IOException {
     var store = FileStore.scratch(other);
-    ShardRequest request =
-        requests.stream().filter(ShardRequest::hasScan).findFirst().orElseThrow();
+    ShardRequest request = scanIn(store);
     List<FileRef> files = request.getRanges(0).getFilesList();
-    for (FileRef file : files) {
-      Files.copy(node.store.path(file.getName()), store.path(file.getName()));
-    }
     try (var shard = new ShardService(store, Rumours.NONE)) {
       assertEquals("", ShardRequests.send(shard, request).getLast().getErrorCode());
 

@@ -69,7 +69,9 @@ class PostgresAgreesTest {
         }
       } catch (SeqshardException e) {
         System.out.println(queries.get(i) + "\n  refused: " + e.getMessage());
-        if (!isDocumented(e)) {
+        if (e.code().httpStatus() >= 500
+            || e.getMessage().contains("name its motifs")
+            || !isDocumented(e)) {
           faults.add(queries.get(i) + "\n  failed: " + e.getMessage());
         }
       }
