@@ -114,7 +114,7 @@ It followed kept templates, excerpts, the way round stalled disks and the change
 | finding | how it showed | what became of it |
 | --- | --- | --- |
 | **Queries of 0.02 to 0.3 s stood for a minute on one-core machines.** | `FAILURES_ARE_NAMED`, on separate machines at `d37d946`: 13 timeouts and 7 refusals on five nodes (seed 5320), and one timeout on six (seed 5314). | Open at the time; see below, and [what was found later](bugs/kb1-long-calls-starve.md). |
-| **Two seeks could deadlock a one-core shard** until one's query timed out. The first read a range's edits under a cache's lock, and gave its turn to the second, which then waited for that lock. | By reading, in the search for the cause of the above. Four threads on one turn then stuck in 4 trials of 4. | Fixed in `31bc684`: none stuck in 20. No test in the suite holds it. |
+| **Two seeks could deadlock a one-core shard** until one's query timed out. The first read a range's edits under a cache's lock, and gave its turn to the second, which then waited for that lock. | By reading, in the search for the cause of the above. Four threads on one turn then stuck in 4 trials of 4. | Fixed in `31bc684`: none stuck in 20. [A test](bugs/fixes-without-tests.md) came later. |
 | **A template could outlive every purge,** and the purge report nothing left. | By hand: one bit flipped in the note beside it, and a restart. | Fixed in `a5a1443`. The note holds its complement too. |
 
 The long waits began within 20 s of a restart of all nodes, and were nearly all at the gateways of two machines that were half as fast as the best. The timeouts were mostly batches of motifs, by every way of searching. On five nodes they went on for 45 s after the traffic had stopped, and the others were let go in bursts, each as some query timed out. That looks like a held turn, so we took the deadlock for the cause. It probably is not: that seed's cohort was shallow when we ran it again, and two of the stuck queries were scans. Code that a busy core has not yet compiled, and the rests of heavy queries, remain suspects. No thread dump was taken. The same seed on one machine, with one processor for each JVM and pauses only, showed nothing before or after the fix.

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -460,5 +461,24 @@ class LoadFaultsTest {
           e.code() == ErrorCode.UPLOAD_LOST || !cluster.live().contains(coordinator), e::toString);
       return cluster.load(samples);
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void commitIsAcknowledgedThoughAHolderNeverDiscardsItsUploads() {
+    var asked = new CompletableFuture<Void>();
+    var answers = new CompletableFuture<Void>();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("DiscardUploads")) {
+            asked.complete(null);
+            answers.join();
+          }
+        };
+
+    assertEquals(1, cluster.load(COHORT.samples(0, 3)).version());
+
+    asked.join();
+    answers.complete(null);
   }
 }

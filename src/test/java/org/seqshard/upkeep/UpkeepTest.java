@@ -22,10 +22,13 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
@@ -63,6 +66,24 @@ class UpkeepTest {
       test.assertSound();
       assertTrue(test.state().ranges().size() > ranges);
       assertEquals(12, test.state().version());
+    }
+  }
+
+  @Test
+  void rangeALittleOverTheLimitIsSplitOnlyOnceLoadsHaveStopped() {
+    int limit = 12_000;
+    try (var test = new SteppedCluster(folder, 3, limit)) {
+      BooleanSupplier someIsOver =
+          () -> test.state().ranges().stream().anyMatch(range -> Ranges.bytes(range) > limit);
+      for (int batch = 0; batch < 12 && !someIsOver.getAsBoolean(); batch++) {
+        test.load();
+        test.exhaust(upkeep -> upkeep.repair() || upkeep.rewrite());
+      }
+      assertTrue(someIsOver.getAsBoolean());
+
+      test.settle();
+
+      assertFalse(someIsOver.getAsBoolean());
     }
   }
 
@@ -244,6 +265,12 @@ class UpkeepTest {
       assertEquals(List.of(), test.node(0).store.names());
 
       assertThrows(SeqshardException.class, () -> test.drain(1, true));
+      // An earlier release would have allowed it, and its catalog may still say so.
+      var image = test.state().toImage().toBuilder();
+      image.getNodesBuilderList().stream()
+          .filter(node -> node.getName().equals(test.node(1).name))
+          .forEach(node -> node.setDraining(true));
+      test.cluster.catalog.replace(CatalogState.of(image.build()));
       test.settle();
 
       test.assertSound();

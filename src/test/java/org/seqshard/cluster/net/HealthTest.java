@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.seqshard.cluster.net.Timing.MILLI;
 import static org.seqshard.cluster.net.Timing.SECOND;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.simulation.Machine;
 import org.seqshard.simulation.Simulation;
@@ -65,6 +68,53 @@ class HealthTest {
 
     assertFalse(turnsSilentWithin(9 * SECOND));
     assertTrue(asker.isConnected("b"));
+  }
+
+  /** Counts its pings, and answers none by itself. */
+  private static final class CountingLine implements Peer.Line {
+    int pings;
+    boolean abandoned;
+
+    @Override
+    public boolean isOpen() {
+      return true;
+    }
+
+    @Override
+    public void ping() {
+      pings++;
+    }
+
+    @Override
+    public void abandon() {
+      abandoned = true;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 2, 3", "400, 16, 33"})
+  void connectionIsGivenUpLaterTheMoreNodesWouldDoSo(int nodes, int keptFor, int goneAfter) {
+    IntStream.range(1, nodes).forEach(node -> asker.health().of("n" + node));
+    var line = new CountingLine();
+    peer.use(line);
+    keepAsking();
+
+    assertFalse(world.runUntil(() -> line.abandoned, keptFor * SECOND));
+    assertTrue(world.runUntil(() -> line.abandoned, (goneAfter - keptFor) * SECOND));
+  }
+
+  @Test
+  void rumoursOfOneNodeAreCheckedOnceInTwoSeconds() {
+    var line = new CountingLine();
+    peer.use(line);
+
+    for (int rumour = 0; rumour < 50; rumour++) {
+      asker.health().hear(List.of("b"));
+      peer.heard();
+      world.runFor(200 * MILLI);
+    }
+
+    assertEquals(5, line.pings);
   }
 
   @Test

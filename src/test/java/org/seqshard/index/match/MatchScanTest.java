@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
+import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.dna.Pattern;
 import org.seqshard.index.match.LoadedRanges.Track;
 import org.seqshard.index.match.RandomGenomes.Genome;
@@ -186,6 +188,51 @@ class MatchScanTest {
                 MatchScan.run(loaded.open(), scan.build(), patterns, null, cancellation, _ -> {}));
 
     assertEquals(ErrorCode.DEADLINE_EXCEEDED, error.code());
+  }
+
+  @Test
+  void oneCandidateCanBeCancelledInEachBlock() {
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0, 0);
+    var genomes = new RandomGenomes(new Random(5), 1000, 2000, 1);
+    IntStream.range(0, 20)
+        .forEach(id -> loaded.load(Map.of(id, genomes.nextInOneContig()), List.of()));
+
+    assertEquals(20, loaded.open().getFirst().text().family(0).blocks().size());
+    assertChecksAtLeast(20, loaded, 24);
+  }
+
+  @Test
+  void oneCandidateOfALongMotifCanBeCancelledInEachComparison() {
+    var loaded = new LoadedRanges(FileStore.scratch(folder), 0, 0);
+    var genomes = new RandomGenomes(new Random(5), 1000, 2000, 1);
+    genomes.setBasesAPrivateVariant(150);
+    Map<Integer, Genome> batch = new TreeMap<>();
+    IntStream.range(0, 60).forEach(id -> batch.put(id, genomes.nextInOneContig()));
+    loaded.load(batch, List.of());
+
+    assertChecksAtLeast(30, loaded, 500);
+  }
+
+  /** The candidate is a false one, so that no check is owed to a hit. */
+  private static void assertChecksAtLeast(int least, LoadedRanges loaded, int motifBases) {
+    var scan = Scan.newBuilder().setSamples(ByteString.copyFrom(loaded.ids().toByteArray()));
+    scan.getLeftBuilder()
+        .getMatchesBuilder()
+        .addMotifs(RandomGenomes.letters(new Random(6), motifBases));
+    scan.addOutputs(Output.newBuilder().setField(Field.CHROM_START));
+    var checks = new AtomicInteger();
+    var cancellation = new Cancellation();
+    cancellation.afterEachStretch(1, checks::incrementAndGet);
+
+    MatchScan.run(
+        loaded.open(),
+        scan.build(),
+        Pattern.of(scan.getLeft().getMatches()),
+        new long[] {Candidate.of(0, 100, 0)},
+        cancellation,
+        _ -> {});
+
+    assertTrue(checks.get() >= least, checks + " checks");
   }
 
   private static void checkScans(LoadedRanges loaded, RandomScans scans, int count, Random random) {

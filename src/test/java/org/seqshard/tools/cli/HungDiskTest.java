@@ -1,13 +1,18 @@
 package org.seqshard.tools.cli;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.net.OwnDisk;
+import org.seqshard.common.ChildJvm;
 import org.seqshard.index.store.DiskWatch;
+import org.seqshard.server.TestCluster;
 
 class HungDiskTest {
   @TempDir Path folder;
@@ -39,14 +46,15 @@ class HungDiskTest {
       var _ =
           Executors.newSingleThreadScheduledExecutor()
               .scheduleWithFixedDelay(System::gc, 0, 100, TimeUnit.MILLISECONDS);
-      HungDisk.watch(DiskWatch.of(probe, 2), probe, new OwnDisk(), () -> {});
+      HungDisk.watch(
+          DiskWatch.of(probe, 2), probe, new OwnDisk(), () -> System.out.println("hung up"));
       System.out.println();
       var _ = (int) sleep.invokeExact(300);
     }
   }
 
   @Test
-  void nodeEndsIfAWriteHangs() throws IOException, InterruptedException {
+  void nodeHangsUpOnItsClientsAndEndsIfAWriteHangs() throws IOException, InterruptedException {
     assertEnds("write", 120);
   }
 
@@ -56,25 +64,28 @@ class HungDiskTest {
     assertEnds("read", 8);
   }
 
+  @Test
+  void nodeThatHasHungUpRefusesConnections() throws IOException {
+    try (var cluster = new TestCluster(folder, 1)) {
+      int port = cluster.url(0).getPort();
+      new Socket(InetAddress.getLoopbackAddress(), port).close();
+
+      cluster.node(0).hangUp();
+
+      assertThrows(
+          ConnectException.class, () -> new Socket(InetAddress.getLoopbackAddress(), port).close());
+    }
+  }
+
   private void assertEnds(String hanging, int seconds) throws IOException, InterruptedException {
     String probe = folder.resolve("probe").toString();
     assertEquals(0, new ProcessBuilder("mkfifo", probe).start().waitFor());
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Process victim =
-        new ProcessBuilder(
-                java,
-                "-XX:+UseSerialGC",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Victim.class.getName(),
-                probe,
-                hanging)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    Process victim = ChildJvm.start("-XX:+UseSerialGC", Victim.class, probe, hanging);
     try {
       assertEquals('\n', victim.getInputStream().read());
       assertTrue(victim.waitFor(seconds, TimeUnit.SECONDS));
       assertEquals(ExitCode.FAILED, victim.exitValue());
+      assertEquals("hung up", victim.inputReader(UTF_8).readLine());
     } finally {
       victim.destroyForcibly();
     }
