@@ -60,13 +60,15 @@ public final class Harness {
           boolean isolate,
       @Option(names = "--deep-at", defaultValue = "2", description = "As for a node. Default: 2.")
           int deepAt,
-      @Option(names = "--cache-bytes", description = "As for a node.") @Nullable Long cacheBytes)
+      @Option(names = "--cache-bytes", description = "As for a node.") @Nullable Long cacheBytes,
+      @Option(names = "--cores", split = ",", description = "Pin each node to one, in turn.")
+          @Nullable List<Integer> cores)
       throws Exception {
     List<Fault> kinds = only == null ? List.of(Fault.values()) : only;
     Path app = Path.of(System.getProperty("seqshard.app"));
     Path history;
     int firstPort = port == null ? Ports.freeBlock(2 * nodes) : port;
-    var tuning = new Cluster.Tuning(deepAt, cacheBytes);
+    var tuning = new Cluster.Tuning(deepAt, cacheBytes, cores == null ? List.of() : cores);
     try (var cluster = new Cluster(app, run.dir, nodes, firstPort, isolate, tuning);
         Target target = cluster.found()) {
       history =

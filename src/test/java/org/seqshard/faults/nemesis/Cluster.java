@@ -36,8 +36,16 @@ public final class Cluster implements AutoCloseable {
    * What makes a few small genomes take the paths of a large cohort.
    *
    * @param cacheBytes what each node says that it has for index files, which decides the cells
+   * @param cores those that the nodes are pinned to, one each and in turn, or none
    */
-  public record Tuning(int deepAt, @Nullable Long cacheBytes) {}
+  public record Tuning(int deepAt, @Nullable Long cacheBytes, List<Integer> cores) {
+    /** The prefix that runs a command on the node's core. */
+    List<String> pin(int node) {
+      return cores.isEmpty()
+          ? List.of()
+          : List.of("taskset", "--cpu-list", cores.get(node % cores.size()).toString());
+    }
+  }
 
   /**
    * Starts nothing yet.
@@ -60,6 +68,7 @@ public final class Cluster implements AutoCloseable {
       String host = isolated ? Network.host(i) : Addresses.LOOPBACK;
       var addresses = new Addresses(host, host, port + i, port + nodes + i, isolated);
       List<String> command = new ArrayList<>(isolated ? Network.addHost(i) : List.of());
+      command.addAll(tuning.pin(i));
       command.addAll(nodeCommand(addresses));
       machines.add(new Machine(i, addresses, this.dir.resolve("node-" + i), command));
       if (isolated) {
