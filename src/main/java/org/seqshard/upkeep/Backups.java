@@ -1,5 +1,6 @@
 package org.seqshard.upkeep;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingOutputStream;
 import java.io.IOException;
@@ -8,10 +9,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.Uncheck;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -26,6 +29,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
+import org.seqshard.ingest.build.Tries;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
@@ -42,6 +46,20 @@ import org.seqshard.wire.SampleRecord;
 /** The cluster's side of backup and restore. Both travel as a {@link BackupStream}. */
 public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurns turns) {
   private static final int SAMPLE_BYTES_A_COMMAND = 4 << 20;
+
+  private record Received(Range range, List<Holder> holders) {
+    NewRange toNew() {
+      return NewRange.newBuilder()
+          .setKind(range.getKind())
+          .setSection(range.getSection())
+          .setGroup(range.getGroup())
+          .setLow(range.getLow())
+          .setHigh(range.getHigh())
+          .addAllFiles(range.getFilesList())
+          .addAllHolders(holders)
+          .build();
+    }
+  }
 
   /** Writes a version, by default the newest, without the files that the receiver has. */
   public void write(Optional<String> version, Set<String> had, OutputStream out)
@@ -123,15 +141,32 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
                           || Losses.edited(manifest.getSamplesList()) == 0))
               .setNextGeneration(manifest.getNextGeneration());
       var assigner = new Assigner(Placement.of(state, catalog::downFor));
+      List<Received> received = new ArrayList<>();
       for (RangeKind kind : List.of(RangeKind.BIN_RANGE, RangeKind.SUFFIX_RANGE)) {
         List<Range> ranges =
             manifest.getRangesList().stream().filter(r -> r.getKind() == kind).toList();
         for (Range range : assigner.place(ranges)) {
-          restore.addRanges(receive(in, range, turn.id()));
+          received.add(receive(in, range, turn.id()));
         }
       }
       sendSamples(manifest.getSamplesList(), turn.id());
-      return open.submit(Command.newBuilder().setRestoreVersion(restore));
+      return Tries.run(
+          () -> {
+            received.replaceAll(range -> withEnoughCopies(range, turn.id()));
+            restore.clearRanges().addAllRanges(Lists.transform(received, Received::toNew));
+            return passing(() -> open.submit(Command.newBuilder().setRestoreVersion(restore)));
+          });
+    }
+  }
+
+  /** A refusal only means that the cluster has moved on. The next try tells if that is for good. */
+  private static <T> T passing(Supplier<T> command) {
+    try {
+      return command.get();
+    } catch (SeqshardException e) {
+      throw e.code() == ErrorCode.CONFLICT
+          ? new SeqshardException(ErrorCode.UNAVAILABLE, e.getMessage(), e)
+          : e;
     }
   }
 
@@ -153,7 +188,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       if (outcome instanceof Outcome.Unknown(var reason)) {
         throw new SeqshardException(ErrorCode.NO_QUORUM, reason);
       }
-      var _ = outcome.orThrow();
+      var _ = passing(outcome::orThrow);
     }
   }
 
@@ -166,25 +201,41 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     }
   }
 
-  private NewRange receive(InputStream in, Range range, long build) throws IOException {
-    List<FileRef> files = range.getFilesList();
-    for (FileRef file : files) {
+  private Received receive(InputStream in, Range range, long build) throws IOException {
+    for (FileRef file : range.getFilesList()) {
       BackupStream.readFile(in, file, store);
       // Says so if the backup is in another format, where a fetch would only miss the file.
       var _ = store.open(file);
     }
+    return Tries.run(() -> spread(range, build));
+  }
+
+  private Received spread(Range range, long build) {
+    List<FileRef> files = range.getFilesList();
     var request = FetchRequest.newBuilder().addAllFiles(files).setClaim(build);
     List<Holder> holders = new Holders(catalog, copy).ofRestored(range, request);
     // This node's disk need not have room for the whole backup.
     files.forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), build));
-    return NewRange.newBuilder()
-        .setKind(range.getKind())
-        .setSection(range.getSection())
-        .setGroup(range.getGroup())
-        .setLow(range.getLow())
-        .setHigh(range.getHigh())
-        .addAllFiles(files)
-        .addAllHolders(holders)
-        .build();
+    return new Received(range, holders);
+  }
+
+  /** A holder may since have been drained, stopped or started again. */
+  private Received withEnoughCopies(Received earlier, long build) {
+    CatalogState state = catalog.current();
+    var placement = Placement.of(state, catalog::downFor);
+    List<Holder> sound =
+        earlier.holders.stream()
+            .filter(h -> placement.isUp(h.getNode()) && placement.mayHold(h.getNode()))
+            .filter(h -> state.holder(h.getNode()).equals(h))
+            .toList();
+    if (sound.size() >= state.settings().getMinCopies()) {
+      return new Received(earlier.range, sound);
+    }
+    var back =
+        FetchRequest.newBuilder()
+            .addAllFiles(earlier.range.getFilesList())
+            .addAllSources(Lists.transform(earlier.holders, Holder::getNode));
+    copy.fetch(catalog.self().getNode(), back.build());
+    return spread(earlier.range, build);
   }
 }

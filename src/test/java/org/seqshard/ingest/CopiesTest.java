@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -152,7 +151,7 @@ class CopiesTest {
       var backup = new ByteArrayOutputStream();
       old.backups().write(Optional.empty(), Set.of(), backup);
       Change early = fresh.upload(COHORT.samples(1, 2));
-      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+      fresh.restore(backup.toByteArray());
 
       var failure = assertThrows(SeqshardException.class, () -> fresh.commit(early));
 
@@ -185,13 +184,11 @@ class CopiesTest {
               throw new SeqshardException(ErrorCode.NO_QUORUM, "The voters are gone.");
             }
           };
-      assertThrows(
-          SeqshardException.class,
-          () -> fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray())));
+      assertThrows(SeqshardException.class, () -> fresh.restore(backup.toByteArray()));
       assertEquals(0, fresh.catalog.state().samples().size());
       fresh.catalog.beforeSubmit = _ -> {};
 
-      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+      fresh.restore(backup.toByteArray());
 
       assertTrue(old.catalog.state().samples().equals(fresh.catalog.state().samples()));
     }
@@ -214,6 +211,43 @@ class CopiesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"drained", "restarted", "killed"})
+  void restoreOutlastsAFaultOfAHolder(String fault) throws IOException {
+    try (var old = new LoadCluster(folder.resolve("old"), 2);
+        var fresh = new LoadCluster(folder.resolve("fresh"), 3)) {
+      old.load(COHORT.samples(0, 1));
+      var backup = new ByteArrayOutputStream();
+      old.backups().write(Optional.empty(), Set.of(), backup);
+      fresh.catalog.beforeSubmit =
+          command -> {
+            if (!command.hasRestoreSamples()) {
+              return;
+            }
+            Node holder =
+                fresh.nodes.stream()
+                    .skip(1)
+                    .filter(n -> !n.store.names().isEmpty())
+                    .findFirst()
+                    .orElseThrow();
+            if (fault.equals("drained")) {
+              var drain = DrainNode.newBuilder().setNode(holder.name).setDraining(true);
+              fresh.catalog.submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+            } else {
+              holder.kill();
+            }
+            if (fault.equals("restarted")) {
+              var _ = holder.restart();
+            }
+          };
+
+      assertEquals(1, fresh.restore(backup.toByteArray()));
+
+      fresh.assertTwoLiveCopies();
+      fresh.assertHoldsExactly(COHORT.samples(0, 1));
+    }
+  }
+
   @Test
   void restoreGoesRoundANodeThatCannotWrite() throws IOException {
     try (var old = new LoadCluster(folder.resolve("old"), 2);
@@ -224,7 +258,7 @@ class CopiesTest {
       Node broken = fresh.nodes.get(1);
       Files.delete(broken.store.folder());
 
-      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+      fresh.restore(backup.toByteArray());
 
       broken.kill();
       fresh.assertTwoLiveCopies();

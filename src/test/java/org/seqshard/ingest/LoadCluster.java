@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOFunction;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.MemoryCatalog;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcServer;
@@ -300,6 +301,11 @@ public final class LoadCluster implements AutoCloseable {
   public Backups backups() {
     Node node = nodes.getFirst();
     return new Backups(catalog.at(node.name), node.store, node.copy, node.loads.turns());
+  }
+
+  public long restore(byte[] backup) {
+    var open = OpenChange.unnamed(catalog.at(nodes.getFirst().name), Optional.empty());
+    return backups().restore(new ByteArrayInputStream(backup), open);
   }
 
   public long suffixEntries() {

@@ -3,7 +3,6 @@ package org.seqshard.ingest.purge;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.google.common.reflect.Reflection;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,7 +71,7 @@ class SweeperTest {
       var backup = new ByteArrayOutputStream();
       old.backups().write(Optional.empty(), Set.of(), backup);
 
-      fresh.backups().restore(new ByteArrayInputStream(backup.toByteArray()));
+      fresh.restore(backup.toByteArray());
 
       assertEquals(List.of(), fresh.nodes.getFirst().loads.verifyPurge(0).problems());
     }
