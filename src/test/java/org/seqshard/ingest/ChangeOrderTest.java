@@ -19,6 +19,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
@@ -71,6 +74,64 @@ class ChangeOrderTest {
     assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(load, 2));
 
     assertFalse(isStored(1));
+  }
+
+  @Test
+  void loadCommitsThoughAnotherLoadsSomeOfItsSamplesFirst() {
+    Change longer = cluster.upload(COHORT.samples(0, 4));
+    var seen = Optional.of(cluster.catalog.state().index());
+    cluster.commit(cluster.upload(COHORT.samples(0, 3)));
+
+    assertEquals(new Outcome(3, true), builder.loads.commit(longer, open(seen)));
+  }
+
+  @Test
+  void loadThatRepeatsASampleCommitsThoughThatIsRepeatedMeanwhile() {
+    Change load = cluster.upload(COHORT.samples(1, 3));
+    Change repeat = cluster.upload(COHORT.samples(1, 2));
+    onceDuringBuild(() -> assertFalse(cluster.commit(repeat).changed()));
+
+    assertEquals(new Outcome(2, true), cluster.commit(load, 1));
+  }
+
+  @Test
+  void loadThatRepeatsASampleYieldsToARemovalJustBeforeItsCommit() {
+    Change load = cluster.upload(COHORT.samples(1, 3));
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.getCommitVersion().getBuild() != 0) {
+            remove(1);
+          }
+        };
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(load, 1));
+
+    assertFalse(isStored(1) || isStored(2));
+  }
+
+  @Test
+  void editYieldsToAChangeThatFoundNothingToDoOnlyIfItWouldUndoThat() {
+    var retag = new Change.Sample(Cohort.name(0), null, List.of("a"), null, null);
+    edit(retag);
+    note("one", 1);
+    var seen = Optional.of(cluster.catalog.state().index());
+    Consumer<Change.Sample> late =
+        sample -> builder.loads.commit(new Change(List.of(sample), false, null), open(seen));
+    Function<String, Change.Sample> setting =
+        name -> new Change.Sample(Cohort.name(0), null, null, Map.of(name, "y"), null);
+
+    assertFalse(edit(retag).changed());
+    assertRefused(
+        ErrorCode.UNAVAILABLE,
+        () -> late.accept(new Change.Sample(Cohort.name(0), null, List.of("b"), null, null)));
+    assertFalse(note("one", 1).changed());
+    assertRefused(ErrorCode.UNAVAILABLE, () -> late.accept(setting.apply("one")));
+    late.accept(setting.apply("two"));
+    assertTrue(cluster.catalog.state().dataset().sample(Cohort.name(0)).containsAttributes("two"));
+  }
+
+  private OpenChange open(Optional<Long> sinceIndex) {
+    return OpenChange.unnamed(cluster.catalog.at(builder.name), sinceIndex);
   }
 
   @Test

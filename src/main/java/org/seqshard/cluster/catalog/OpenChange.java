@@ -15,6 +15,7 @@ import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.ChangeTicket;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.ConfirmChange;
+import org.seqshard.wire.SampleEffect;
 
 /**
  * This node's try at an admin's change, of whatever kind. All tries share a ticket, by which the
@@ -92,7 +93,17 @@ public final class OpenChange {
   /** Names its samples. Call it before {@link #make}. */
   public synchronized void concern(Set<String> names) {
     var hashes = names.stream().map(SampleMarks::hash).distinct().toList();
-    ticket = ticket.toBuilder().clearNames().addAllNames(hashes).build();
+    ticket = ticket.toBuilder().clearNames().clearEffects().addAllNames(hashes).build();
+  }
+
+  /** Says what it does to each of them in this state. Throws if that would undo a later change. */
+  public synchronized void intend(Map<String, SampleEffect> effects, CatalogState state) {
+    var told = ticket.toBuilder().clearNames().clearEffects().setEffectsVersion(state.version());
+    effects.forEach((name, effect) -> told.addNames(SampleMarks.hash(name)).addEffects(effect));
+    ticket = told.build();
+    if (SampleMarks.isLate(state.head(), ticket)) {
+      throw new Late(LateChanges.SAMPLES_REFUSAL);
+    }
   }
 
   /** Notes that another node was given the change, and may make it whatever happens here. */
@@ -122,12 +133,6 @@ public final class OpenChange {
   public void requireOpen(CatalogState state) {
     if (!Outcomes.isOpen(state.head(), ticket())) {
       throw new Late("This change was not made, and its id is used up. Send it with a new one.");
-    }
-  }
-
-  public void requireSamplesUnchanged(CatalogState state) {
-    if (SampleMarks.isLate(state.head(), ticket())) {
-      throw new Late(LateChanges.SAMPLES_REFUSAL);
     }
   }
 
@@ -181,7 +186,9 @@ public final class OpenChange {
     try {
       var _ =
           catalog
-              .submit(Command.newBuilder().setSettleChange(ticket().toBuilder().clearNames()))
+              .submit(
+                  Command.newBuilder()
+                      .setSettleChange(ticket().toBuilder().clearNames().clearEffects()))
               .orThrow();
     } catch (SeqshardException e) {
       throw new SeqshardException(
@@ -218,7 +225,9 @@ public final class OpenChange {
     if (Outcomes.isOpen(state.head(), ticket)) {
       renewed.setOpenIndex(Math.max(ticket.getOpenIndex(), state.index()));
     }
-    if (ticket.getNamesCount() > 0 && !SampleMarks.isLate(state.head(), ticket)) {
+    // Whatever its effects are now: another change may yet give it others.
+    ChangeTicket atWorst = ticket.toBuilder().clearEffects().build();
+    if (ticket.getNamesCount() > 0 && !SampleMarks.isLate(state.head(), atWorst)) {
       renewed.setSinceIndex(Math.max(ticket.getSinceIndex(), state.index()));
     }
     ticket = renewed.build();

@@ -35,12 +35,10 @@ final class Outcomes {
   }
 
   static void admit(Draft draft, Command command) {
-    // What finds nothing to do in the newest version undoes nothing, however late it is.
-    boolean harmless =
-        command.hasConfirmChange()
-            && command.getConfirmChange().getParentVersion() == draft.head.getVersion();
     for (ChangeTicket ticket : command.getTicketsList()) {
-      if (!isOpen(draft.head, ticket) || (!harmless && SampleMarks.isLate(draft.head, ticket))) {
+      if (!isOpen(draft.head, ticket)
+          || SampleMarks.isLate(draft.head, ticket)
+          || SampleMarks.isOutdated(draft.head, ticket)) {
         throw LateChanges.refusal();
       }
     }

@@ -6,13 +6,18 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.seqshard.wire.CatalogHeadOrBuilder;
 import org.seqshard.wire.ChangeOutcomeOrBuilder;
 import org.seqshard.wire.ChangeTicket;
 import org.seqshard.wire.NameMarks;
+import org.seqshard.wire.SampleEffect;
 import org.seqshard.wire.SampleRecord;
 
 /**
@@ -22,6 +27,11 @@ import org.seqshard.wire.SampleRecord;
 public final class SampleMarks {
   /** About 500 KB, and room for three of the largest changes. */
   static final int KEPT = 32_768;
+
+  /** Added to a name's hash, for a mark that confirms only so much of the sample. */
+  private static final long TAGS = 1;
+
+  private static final long CONTENT = 2;
 
   private SampleMarks() {}
 
@@ -50,15 +60,69 @@ public final class SampleMarks {
     return absent.isEmpty() ? last : Math.max(last, state.head().getForgottenVersion());
   }
 
+  /** Whether the change would undo a later one. */
   static boolean isLate(CatalogHeadOrBuilder head, ChangeTicket ticket) {
     NameMarks marks = head.getNameMarks();
-    Set<Long> unmarked = new HashSet<>(ticket.getNamesList());
+    return anyAbove(
+        ticket.getSinceIndex(),
+        keys(ticket, SampleMarks::undone),
+        marks,
+        marks::getIndexes,
+        marks.getForgottenIndex());
+  }
+
+  /** Whether a sample that the change leaves as it is has been altered since it looked. */
+  static boolean isOutdated(CatalogHeadOrBuilder head, ChangeTicket ticket) {
+    NameMarks marks = head.getNameMarks();
+    return anyAbove(
+        ticket.getEffectsVersion(),
+        keys(ticket, (name, effect) -> alters(effect) ? List.of() : List.of(name)),
+        marks,
+        marks::getVersions,
+        head.getForgottenVersion());
+  }
+
+  private static boolean anyAbove(
+      long most, Set<Long> keys, NameMarks marks, IntToLongFunction value, long forgotten) {
+    Set<Long> unmarked = new HashSet<>(keys);
     for (int i = marks.getNamesCount() - 1; i >= 0 && !unmarked.isEmpty(); i--) {
-      if (unmarked.remove(marks.getNames(i)) && marks.getIndexes(i) > ticket.getSinceIndex()) {
+      if (unmarked.remove(marks.getNames(i)) && value.applyAsLong(i) > most) {
         return true;
       }
     }
-    return !unmarked.isEmpty() && marks.getForgottenIndex() > ticket.getSinceIndex();
+    return !unmarked.isEmpty() && forgotten > most;
+  }
+
+  public static boolean alters(SampleEffect effect) {
+    return !undone(0, effect).isEmpty();
+  }
+
+  private static List<Long> undone(long name, SampleEffect effect) {
+    return switch (effect) {
+      case UNDOES_ALL, UNRECOGNIZED -> List.of(name, name + CONTENT, name + TAGS);
+      case UNDOES_CONTENT -> List.of(name, name + CONTENT);
+      case ADDS_CONTENT -> List.of(name);
+      case CONFIRMS_TAGS, CONFIRMS_CONTENT, CONFIRMS_ALL -> List.of();
+    };
+  }
+
+  private static List<Long> marked(long name, SampleEffect effect) {
+    return switch (effect) {
+      case CONFIRMS_TAGS -> List.of(name + TAGS);
+      case CONFIRMS_CONTENT -> List.of(name + CONTENT);
+      default -> List.of(name);
+    };
+  }
+
+  private static Set<Long> keys(
+      ChangeTicket ticket, BiFunction<Long, SampleEffect, List<Long>> ofSample) {
+    Set<Long> keys = new LinkedHashSet<>();
+    for (int i = 0; i < ticket.getNamesCount(); i++) {
+      SampleEffect effect =
+          i < ticket.getEffectsCount() ? ticket.getEffects(i) : SampleEffect.UNDOES_ALL;
+      keys.addAll(ofSample.apply(ticket.getNames(i), effect));
+    }
+    return keys;
   }
 
   static void mark(Draft draft, ChangeTicket ticket, ChangeOutcomeOrBuilder outcome) {
@@ -66,7 +130,8 @@ public final class SampleMarks {
       return;
     }
     NameMarks before = draft.head.getNameMarks();
-    Set<Long> names = Set.copyOf(ticket.getNamesList());
+    Set<Long> names = keys(ticket, SampleMarks::marked);
+    Set<Long> altered = keys(ticket, (name, effect) -> alters(effect) ? List.of(name) : List.of());
     Map<Long, Long> versions = new HashMap<>();
     var marks = NameMarks.newBuilder().setForgottenIndex(before.getForgottenIndex());
     for (int i = 0; i < before.getNamesCount(); i++) {
@@ -76,9 +141,9 @@ public final class SampleMarks {
         copy(before, i, marks);
       }
     }
-    for (long name : ticket.getNamesList()) {
+    for (long name : names) {
       long version =
-          outcome.getChanged()
+          outcome.getChanged() && altered.contains(name)
               ? outcome.getVersion()
               : versions.getOrDefault(name, draft.head.getForgottenVersion());
       marks.addNames(name).addIndexes(draft.head.getIndex()).addVersions(version);
@@ -99,7 +164,9 @@ public final class SampleMarks {
   static void forgetPurged(Draft draft) {
     NameMarks marks = draft.head.getNameMarks();
     Set<Long> shown =
-        draft.samples.records().stream().map(record -> hash(record.getName())).collect(toSet());
+        draft.samples.records().stream()
+            .flatMap(record -> undone(hash(record.getName()), SampleEffect.UNDOES_ALL).stream())
+            .collect(toSet());
     if (marks.getNamesCount() > 0) {
       forget(draft, place -> !shown.contains(marks.getNames(place)));
     }

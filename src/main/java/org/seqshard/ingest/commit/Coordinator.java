@@ -68,12 +68,12 @@ public final class Coordinator {
 
   private void requireUnchangedSince(Optional<Long> version) {
     CatalogState state = newest();
-    Set<String> names = change.names();
+    Set<String> altered = new Revision(change, state, 0, state.nextSampleId()).altered();
     boolean late =
-        SampleMarks.lastVersion(state, names) > version.orElseGet(this::newestAtUpload)
+        SampleMarks.lastVersion(state, altered) > version.orElseGet(this::newestAtUpload)
             || (version.isEmpty()
-                && state.samples().stream().anyMatch(record -> names.contains(record.getName())));
-    if (late && new Revision(change, state, 0, state.nextSampleId()).madeIn().isEmpty()) {
+                && state.samples().stream().anyMatch(record -> altered.contains(record.getName())));
+    if (late && !altered.isEmpty()) {
       throw version.isPresent()
           ? new OpenChange.Late(LateChanges.SAMPLES_REFUSAL)
           : new SeqshardException(
@@ -174,9 +174,7 @@ public final class Coordinator {
   Revision revise(CatalogState state, int generation, int firstId) {
     open.requireOpen(state);
     var revision = new Revision(change, state, generation, firstId);
-    if (revision.madeIn().isEmpty()) {
-      open.requireSamplesUnchanged(state);
-    }
+    open.intend(revision.effects(), state);
     return revision;
   }
 }

@@ -1,6 +1,8 @@
 package org.seqshard.ingest.commit;
 
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.SampleMarks;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
@@ -18,6 +21,7 @@ import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.wire.Addition;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.FileKind;
+import org.seqshard.wire.SampleEffect;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.TrackRecord;
 import org.seqshard.wire.Upload;
@@ -31,6 +35,7 @@ final class Revision {
   private final List<SampleRecord> started = new ArrayList<>();
   private final List<Integer> ended = new ArrayList<>();
   private final List<Addition> additions = new ArrayList<>();
+  private final Map<String, SampleEffect> effects = new HashMap<>();
   private int nextId;
   private long madeIn;
 
@@ -62,6 +67,15 @@ final class Revision {
     return started.isEmpty() && ended.isEmpty() ? OptionalLong.of(madeIn) : OptionalLong.empty();
   }
 
+  Map<String, SampleEffect> effects() {
+    return effects;
+  }
+
+  /** The names of the samples that it does not leave as they are. */
+  Set<String> altered() {
+    return Set.copyOf(Maps.filterValues(effects, SampleMarks::alters).keySet());
+  }
+
   List<Addition> additions() {
     return additions;
   }
@@ -87,9 +101,10 @@ final class Revision {
     if (old != null && !replace) {
       requireRepeat(sample, old, genome);
       madeIn = Math.max(madeIn, old.getAddedVersion());
+      effects.put(sample.name(), SampleEffect.CONFIRMS_CONTENT);
     } else if (old != null && canKeepText(sample, old, genome)) {
       var record = old.toBuilder().clearTags().clearAttributes().clearTracks();
-      start(describe(record, sample, old.getTracksMap()), old);
+      start(describe(record, sample, old.getTracksMap()), old, SampleEffect.CONFIRMS_ALL);
     } else {
       if (old != null) {
         ended.add(old.getId());
@@ -104,6 +119,8 @@ final class Revision {
               .setBases(genome.getBases());
       additions.add(Addition.newBuilder().setSample(record.getId()).setUpload(genome).build());
       started.add(describe(record, sample, Map.of()));
+      effects.put(
+          sample.name(), old == null ? SampleEffect.UNDOES_ALL : effect(old, started.getLast()));
     }
   }
 
@@ -156,7 +173,9 @@ final class Revision {
             });
     SampleRecord edited = describe(old.toBuilder(), sample, old.getTracksMap());
     ChangeRules.checkEdit(old, edited);
-    start(edited, old);
+    boolean onlyTags =
+        sample.tracks().isEmpty() && (sample.attributes() == null || sample.attributes().isEmpty());
+    start(edited, old, onlyTags ? SampleEffect.CONFIRMS_TAGS : SampleEffect.CONFIRMS_CONTENT);
   }
 
   private SampleRecord describe(
@@ -201,12 +220,25 @@ final class Revision {
         .build();
   }
 
-  private void start(SampleRecord record, SampleRecord old) {
+  private void start(SampleRecord record, SampleRecord old, SampleEffect ifSame) {
     if (record.equals(old)) {
       madeIn = Math.max(madeIn, old.getFromVersion());
+      effects.put(old.getName(), ifSame);
     } else {
       started.add(record);
+      effects.put(old.getName(), effect(old, record));
     }
+  }
+
+  private static SampleEffect effect(SampleRecord old, SampleRecord next) {
+    if (!old.getTagsList().equals(next.getTagsList())) {
+      return SampleEffect.UNDOES_ALL;
+    }
+    boolean keepsAll =
+        old.getId() == next.getId()
+            && next.getAttributesMap().entrySet().containsAll(old.getAttributesMap().entrySet())
+            && next.getTracksMap().entrySet().containsAll(old.getTracksMap().entrySet());
+    return keepsAll ? SampleEffect.ADDS_CONTENT : SampleEffect.UNDOES_CONTENT;
   }
 
   /** A name that no retained version knows is taken for a typing error, not for a repeat. */
@@ -219,7 +251,9 @@ final class Revision {
             .orElse(0);
     if (removedIn > 0 && stored.find(name).isEmpty()) {
       madeIn = Math.max(madeIn, removedIn);
+      effects.put(name, SampleEffect.CONFIRMS_ALL);
     } else {
+      effects.put(name, SampleEffect.UNDOES_ALL);
       ended.add(stored.sample(name).getId());
     }
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.RestoreVersion;
+import org.seqshard.wire.SampleEffect;
 import org.seqshard.wire.Settings;
 
 class OpenChangeTest {
@@ -57,6 +59,10 @@ class OpenChangeTest {
 
   private void confirm(Set<String> names) {
     var _ = concerning(names).confirm(catalog.current(), 0);
+  }
+
+  private void alter(OpenChange open, String name) {
+    open.intend(Map.of(name, SampleEffect.UNDOES_ALL), catalog.current());
   }
 
   private int kept() {
@@ -117,7 +123,7 @@ class OpenChangeTest {
     var restore = RestoreVersion.newBuilder().setBuild(build).setVersion(3);
     memory.submit(Command.newBuilder().setRestoreVersion(restore)).orThrow();
 
-    assertThrows(OpenChange.Late.class, () -> stopped.requireSamplesUnchanged(catalog.current()));
+    assertThrows(OpenChange.Late.class, () -> alter(stopped, "a"));
   }
 
   @Test
@@ -148,8 +154,8 @@ class OpenChangeTest {
 
     confirm(IntStream.range(0, SampleMarks.KEPT).mapToObj(i -> "S" + i).collect(toSet()));
 
-    assertThrows(OpenChange.Late.class, () -> overtaken.requireSamplesUnchanged(catalog.current()));
-    building.requireSamplesUnchanged(catalog.current());
+    assertThrows(OpenChange.Late.class, () -> alter(overtaken, "a"));
+    alter(building, "b");
     assertEquals(SampleMarks.KEPT, catalog.current().head().getNameMarks().getNamesCount());
   }
 }
