@@ -430,7 +430,7 @@ paths:
       summary: Take removed and replaced samples off every disk (admin)
       parameters:
         - { name: end_pins, in: query, schema: { type: boolean, default: false } }
-        - { name: spare_later, in: query, schema: { type: boolean, default: false }, description: "Go on if samples or tracks are removed meanwhile, and leave those and their versions to the next purge" }
+        - { name: spare_after, in: query, schema: { type: integer }, description: "The newest version before the first try. Go on if samples or tracks are removed after it, and leave those and their versions to the next purge" }
         - { $ref: "#/components/parameters/SinceIndex" }
         - { $ref: "#/components/parameters/ChangeId" }
       responses:

@@ -23,6 +23,7 @@ public final class OwnerOnly {
   private static final FileAttribute<Set<PosixFilePermission>> FILE = permitting("rw-------");
   private static final FileAttribute<Set<PosixFilePermission>> FOLDER = permitting("rwx------");
 
+  private static final String DRAFT = ".draft";
   private static final Set<String> PUT_THERE_FIRST = Set.of("secret", "token", "lost+found");
 
   private OwnerOnly() {}
@@ -69,10 +70,19 @@ public final class OwnerOnly {
     void writeTo(OutputStream out) throws IOException;
   }
 
+  /** Deletes what crashes have left of writes. Nothing may be writing in the folder. */
+  public static void deleteDrafts(Path folder) throws IOException {
+    try (var drafts = Files.newDirectoryStream(folder, DRAFT + "*")) {
+      for (Path draft : drafts) {
+        Files.delete(draft);
+      }
+    }
+  }
+
   /** Replaces a file in one step that survives a power loss. */
   public static void write(Path file, Content content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling(".");
-    Path draft = Files.createTempFile(folder, ".draft", "", FILE);
+    Path draft = Files.createTempFile(folder, DRAFT, "", FILE);
     try {
       try (var out = new BufferedOutputStream(Files.newOutputStream(draft))) {
         content.writeTo(out);

@@ -233,8 +233,8 @@ public final class Loads implements AutoCloseable {
 
   /** See {@link Purge#run}. Waits this long for the old files to be deleted. */
   public PurgeReport purge(
-      Purge.Tickets tickets, boolean endPins, boolean spareLater, int waitSeconds) {
-    return purge.run(tickets, endPins, spareLater, waitSeconds);
+      Purge.Tickets tickets, boolean endPins, Optional<Long> spareAfter, int waitSeconds) {
+    return purge.run(tickets, endPins, spareAfter, waitSeconds);
   }
 
   public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
@@ -243,7 +243,7 @@ public final class Loads implements AutoCloseable {
             sinceIndex.isPresent()
                 ? attempt.apply(OpenChange.unnamed(catalog, sinceIndex))
                 : OpenChange.untilInTime(catalog, attempt);
-    return purge(tickets, endPins, false, waitSeconds);
+    return purge(tickets, endPins, Optional.empty(), waitSeconds);
   }
 
   /** Waits until any files of an earlier release have been rewritten. */

@@ -121,11 +121,12 @@ final class Builds {
   private static void purge(Draft draft, Command command) {
     List<VersionRecord> spared = List.of();
     int unpurged = 0;
-    if (command.hasSinceIndex() && draft.head.getRemovalIndex() > command.getSinceIndex()) {
+    PurgeBasis basis = command.getCommitVersion().getSpared();
+    if (basis.getOvertaken()
+        || (command.hasSinceIndex() && draft.head.getRemovalIndex() > command.getSinceIndex())) {
       if (!command.getCommitVersion().hasSpared()) {
         throw LateChanges.refusal();
       }
-      PurgeBasis basis = command.getCommitVersion().getSpared();
       spared =
           draft.head.getVersionsList().stream()
               .filter(version -> version.getVersion() >= basis.getVersion())

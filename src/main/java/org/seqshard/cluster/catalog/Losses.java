@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.seqshard.wire.CatalogHeadOrBuilder;
+import org.seqshard.wire.PurgeBasis;
 import org.seqshard.wire.SampleRecord;
 
 /** Finds what samples have lost from one record to the next, which a purge must erase. */
@@ -28,6 +29,18 @@ public final class Losses {
             .mapToInt(SampleRecord::getId)
             .distinct()
             .count();
+  }
+
+  /** What a purge that was asked for at this version is to erase, however often it starts again. */
+  public static PurgeBasis basis(CatalogState state, long asked) {
+    Predicate<SampleRecord> later = record -> record.getUntilVersion() > asked;
+    boolean overtaken = countInFiles(state.samples(), later) > 0;
+    int spared = overtaken ? count(state.samples(), later) : 0;
+    return PurgeBasis.newBuilder()
+        .setVersion(overtaken ? asked : state.version())
+        .setUnpurgedSamples(Math.max(0, state.head().getUnpurgedSamples() - spared))
+        .setOvertaken(overtaken)
+        .build();
   }
 
   /** How many samples lack something in the newest version that the ended records show. */

@@ -60,15 +60,16 @@ final class Retention {
     trim(draft, draft.samples.records());
   }
 
+  /** In this order each step ends only versions that the whole change would. */
   static void change(Draft draft, RetainVersions change) {
     if (change.hasPin()) {
       pin(draft, change.getPin());
     }
-    if (change.hasUnpin()) {
-      unpin(draft, change.getUnpin());
-    }
     if (change.hasKeepVersions()) {
       keep(draft, change.getKeepVersions(), change.getKeepDays());
+    }
+    if (change.hasUnpin()) {
+      unpin(draft, change.getUnpin());
     }
   }
 

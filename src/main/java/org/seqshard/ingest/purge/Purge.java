@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.LateChanges;
+import org.seqshard.cluster.catalog.Losses;
 import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
@@ -37,16 +38,17 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
   /**
    * Erases what was removed or replaced before this call, and does only the sweep if nothing was.
    *
-   * @param spareLater whether to go on if samples or tracks are removed meanwhile, and to leave
-   *     those and their versions for the next purge
+   * @param spareAfter the newest version when the purge was first asked for. Samples and tracks
+   *     that are removed after it hold nothing up, and stay with their versions for the next purge.
    */
-  public PurgeReport run(Tickets tickets, boolean endPins, boolean spareLater, int waitSeconds) {
+  public PurgeReport run(
+      Tickets tickets, boolean endPins, Optional<Long> spareAfter, int waitSeconds) {
     ChangeOutcome outcome;
     try (var turn = new KeptTurn()) {
       outcome =
           tickets.spend(
               open ->
-                  open.make(() -> new Erasure(open, endPins, spareLater).run(turn), made -> made));
+                  open.make(() -> new Erasure(open, endPins, spareAfter).run(turn), made -> made));
     }
     List<String> problems;
     try {
@@ -105,21 +107,17 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
     private final boolean needed;
     private final boolean cameLate;
 
-    Erasure(OpenChange open, boolean endPins, boolean spareLater) {
+    Erasure(OpenChange open, boolean endPins, Optional<Long> spareAfter) {
       this.open = open;
       this.endPins = endPins;
-      this.spareLater = spareLater;
+      this.spareLater = spareAfter.isPresent();
       this.sinceIndex = open.ticket().getSinceIndex();
       catalog.hold().close();
       CatalogState state = catalog.current();
       state.requireMigrated();
       this.cameLate = state.head().getLossIndex() > sinceIndex;
       requireInTime(state);
-      this.basis =
-          PurgeBasis.newBuilder()
-              .setVersion(state.version())
-              .setUnpurgedSamples(state.head().getUnpurgedSamples())
-              .build();
+      this.basis = Losses.basis(state, spareAfter.orElse(state.version()));
       this.needed = state.unpurgedSamples() > 0;
     }
 

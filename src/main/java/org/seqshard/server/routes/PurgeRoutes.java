@@ -2,6 +2,7 @@ package org.seqshard.server.routes;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.seqshard.ingest.Loads;
 import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.server.http.Access;
@@ -21,11 +22,11 @@ public record PurgeRoutes(Loads loads, ChangeCalls changes) {
 
   private void purge(Exchange exchange) throws IOException {
     boolean endPins = exchange.flag("end_pins");
-    boolean spareLater = exchange.flag("spare_later");
+    Optional<Long> spareAfter = exchange.number("spare_after", 0, Long.MAX_VALUE);
     int wait = waitSeconds(exchange);
     byte[] body = exchange.body();
     PurgeReport report =
-        loads.purge(attempt -> changes.make(exchange, body, attempt), endPins, spareLater, wait);
+        loads.purge(attempt -> changes.make(exchange, body, attempt), endPins, spareAfter, wait);
     exchange.note("version", report.version());
     exchange.sendJson(report);
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Versions;
 import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -31,17 +32,12 @@ final class PurgeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Call call =
-        (verify
-                ? Call.get("/v1/purge")
-                : Call.post("/v1/purge").with("end_pins", endPins).with("spare_later", true))
-            .with("wait", waitSeconds);
     PurgeReport report;
     try (Client client = connection.open()) {
       report =
           verify
-              ? client.settle(call, PurgeReport.class)
-              : client.administer(call, PurgeReport.class);
+              ? client.settle(Call.get("/v1/purge").with("wait", waitSeconds), PurgeReport.class)
+              : purge(client);
     }
     if (!report.endedVersions().isEmpty()) {
       System.out.println("Ended versions " + report.endedVersions() + ".");
@@ -58,5 +54,15 @@ final class PurgeCommand implements Callable<Integer> {
                 + " began.");
     System.out.println("version " + report.version());
     return ExitCode.OK;
+  }
+
+  private PurgeReport purge(Client client) {
+    Versions seen = client.settle(Call.get("/v1/versions"), Versions.class);
+    Call call =
+        Call.post("/v1/purge")
+            .with("end_pins", endPins)
+            .with("spare_after", seen.versions().getLast().version())
+            .with("wait", waitSeconds);
+    return client.administer(call, PurgeReport.class);
   }
 }

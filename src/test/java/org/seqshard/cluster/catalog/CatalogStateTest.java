@@ -248,6 +248,18 @@ class CatalogStateTest {
   }
 
   @Test
+  void ruleThatIsWidenedWithAnUnpinRetainsTheVersion() {
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    CatalogState state = state().apply(Command.newBuilder().setPinVersion(pin).build());
+    state = state.apply(Command.newBuilder().setKeepVersions(1).build());
+    state = committed(state, Duration.ofDays(1), List.of());
+    var both = Command.newBuilder();
+    both.getRetainVersionsBuilder().setUnpin("paper").setKeepVersions(100);
+
+    assertTrue(retained(state.apply(both.build())).contains(1L));
+  }
+
+  @Test
   void emptyClusterOfTheFirstReleaseGetsTheDefaultDays() {
     var image = new MemoryCatalog(TWO_COPIES, List.of("a")).state().toImage().toBuilder();
     image.setFormat(1).getHeadBuilder().clearKeepDays();

@@ -295,7 +295,7 @@ class PurgeTest {
 
     assertEquals(
         List.of(0L, 1L),
-        loads.purge(attempt -> attempt.apply(open), false, true, 0).endedVersions());
+        loads.purge(attempt -> attempt.apply(open), false, Optional.of(2L), 0).endedVersions());
 
     assertEquals(1, cluster.catalog.state().unpurgedSamples());
     assertEquals(2, cluster.catalog.state().head().getNameMarks().getNamesCount());
@@ -306,11 +306,29 @@ class PurgeTest {
   }
 
   @Test
+  void purgeThatStartsAgainSparesWhatWasRemovedSinceItsFirstTry() {
+    remove(1);
+    var open =
+        OpenChange.unnamed(cluster.catalog.at(cluster.nodes.getFirst().name), Optional.empty());
+
+    assertEquals(
+        List.of(0L, 1L),
+        loads.purge(attempt -> attempt.apply(open), false, Optional.of(2L), 0).endedVersions());
+
+    assertEquals(1, cluster.catalog.state().head().getUnpurgedSamples());
+    cleanUp();
+    cluster.assertVersionHolds(2, COHORT.samples(0, 2));
+    assertEquals(List.of(2L, 3L, 4L), purge(false).endedVersions());
+  }
+
+  @Test
   void tryThatComesAfterARemovalDoesNotVoidTheOneThatIsBuilding() {
     Catalog catalog = cluster.catalog.at(cluster.nodes.getFirst().name);
     long seen = catalog.current().index();
     Supplier<PurgeReport> sameId =
-        () -> loads.purge(go -> go.apply(OpenChange.named(catalog, 7, seen)), false, true, 0);
+        () ->
+            loads.purge(
+                go -> go.apply(OpenChange.named(catalog, 7, seen)), false, Optional.of(2L), 0);
     var second = new FutureTask<>(sameId::get);
     Thread repeater = Thread.ofPlatform().daemon().unstarted(second);
     var removed = new AtomicBoolean();

@@ -12,6 +12,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.raft.CheckedFile;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.CatalogImage;
 import org.slf4j.Logger;
@@ -44,6 +45,8 @@ final class NodeFolder {
       Files.createDirectories(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
       this.identity = readOrDraw(folder.resolve("identity"));
+      // A half-saved state may name samples that a purge must erase.
+      OwnerOnly.deleteDrafts(folder);
     } catch (IOException e) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE, "Cannot use %s (%s). Make it writable.".formatted(folder, e), e);

@@ -1,6 +1,7 @@
 package org.seqshard.cluster.catalog.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,5 +18,14 @@ class NodeFolderTest {
     long drawn = new NodeFolder(folder).identity();
 
     assertEquals(drawn, new NodeFolder(folder).identity());
+  }
+
+  @Test
+  void startDeletesTheCatalogThatACrashLeftHalfSaved(@TempDir Path folder) throws IOException {
+    Path draft = Files.writeString(folder.resolve(".draft123"), "a purged sample's name");
+
+    var _ = new NodeFolder(folder);
+
+    assertFalse(Files.exists(draft));
   }
 }
