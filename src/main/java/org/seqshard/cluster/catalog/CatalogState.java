@@ -193,6 +193,16 @@ public final class CatalogState {
     return drained;
   }
 
+  /** Whether the operator has drained the node or given it up, so that it may never start again. */
+  public boolean hasLetGo(String name) {
+    NodeRecord node = nodes.get(name);
+    if (node != null) {
+      return node.getDraining() || Recovery.predatesOne(node, head);
+    }
+    // Release 0.2.0 kept no former nodes, only a trace of their drains.
+    return head.getFormerNodesList().contains(name) || LateChanges.wasDrained(head, name);
+  }
+
   /** The node's present run. Take it before copying files to the node, never after. */
   public Holder holder(String node) {
     NodeRecord record = nodes.get(node);

@@ -20,12 +20,18 @@ public final class LateChanges {
   private static final int SLOTS = 256;
 
   private static final String VERSIONS = "versions";
+  private static final String NODE = "node ";
 
   private LateChanges() {}
 
   /** Whether a pin, the rule of retention or another purge has changed since this index. */
   public static boolean isLateForPurge(CatalogState state, long sinceIndex) {
     return isLate(state.head(), VERSIONS, sinceIndex);
+  }
+
+  /** By a clash it may say so of a node that never was. */
+  static boolean wasDrained(CatalogHeadOrBuilder head, String node) {
+    return isLate(head, NODE + node, 0);
   }
 
   static SeqshardException refusal() {
@@ -68,7 +74,7 @@ public final class LateChanges {
     return switch (command.getChangeCase()) {
       case PUT_USER -> Optional.of("user " + command.getPutUser().getName());
       case REMOVE_USER -> Optional.of("user " + command.getRemoveUser());
-      case DRAIN_NODE -> Optional.of("node " + command.getDrainNode().getNode());
+      case DRAIN_NODE -> Optional.of(NODE + command.getDrainNode().getNode());
       case PIN_VERSION, UNPIN_VERSION, KEEP_VERSIONS, RETAIN_VERSIONS -> Optional.of(VERSIONS);
       case COMMIT_VERSION ->
           command.getCommitVersion().getPurge() ? Optional.of(VERSIONS) : Optional.empty();

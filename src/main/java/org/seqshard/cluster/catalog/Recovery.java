@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog;
 
 import java.util.Collection;
 import org.seqshard.wire.CatalogHead;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.VersionRecord;
 
 /** How a state goes on without voters that the operator has given up. */
@@ -27,6 +28,17 @@ public final class Recovery {
         .clearVoters()
         .addAllVoters(voters)
         .build();
+  }
+
+  /** Notes seeds that are silent and not listed, so that no later start waits for them. */
+  public static CatalogHead withoutSeeds(CatalogHead head, Collection<String> seeds) {
+    var unnoted = seeds.stream().filter(seed -> !head.getFormerNodesList().contains(seed));
+    return head.toBuilder().addAllFormerNodes(unnoted.toList()).build();
+  }
+
+  /** Whether the node has not joined since a recovery, by this release or an earlier one. */
+  static boolean predatesOne(NodeRecord node, CatalogHead head) {
+    return node.getJoinedIndex() / INDEX_LEAP < head.getIndex() / INDEX_LEAP;
   }
 
   /**

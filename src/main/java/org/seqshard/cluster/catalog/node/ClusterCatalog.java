@@ -106,7 +106,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     watch = new Watch(self(), history, follower, peers);
     submitter = new Submitter(name, history, follower, watch, peers, () -> closed);
     joiner = new Joiner(record, history, submitter, hasFile);
-    voter = new Voter(name, folder.seats(), peers, shelf, history);
+    voter = new Voter(record, folder.seats(), peers, shelf, history);
     regrouping = new Regrouping(name, voter, peers, discovery);
     rivalry = new Rivalry(name, gate, history, follower, voter, folder);
     purged = new PurgedRecords(this, voter, folder);
@@ -157,7 +157,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
    * can bear a fault. Waits for as long as the catalog has no majority.
    */
   public void join() {
-    if (founding.isPresent() && history.known().isEmpty() && voter.logged().isEmpty()) {
+    if (founding.isPresent() && history.known().isEmpty() && !voter.hasLog()) {
       await("for its seeds", () -> discovery.hasHeardSeeds(founding.get()));
       discovery.newCluster(founding.get(), record).ifPresent(regrouping::found);
     }

@@ -153,9 +153,9 @@ final class Discovery implements Witnesses {
             .filter(other -> votes(other, known))
             .map(Introduction::getNode)
             .collect(toSet());
-    Set<Long> folders = members.stream().map(Introduction::getFolder).collect(toSet());
+    Set<String> silent = Set.copyOf(Sets.difference(nodes, met.keySet()));
     return Optional.of(
-        new Testimony(Set.copyOf(Sets.difference(needed, met.keySet())), voters, folders));
+        new Testimony(Set.copyOf(Sets.intersection(needed, silent)), silent, voters));
   }
 
   private static boolean votes(Introduction node, CatalogState state) {
@@ -172,7 +172,6 @@ final class Discovery implements Witnesses {
     Set<String> needed = new TreeSet<>();
     if (known.voters().size() <= MAY_BE_ROLLED_BACK) {
       needed.addAll(config.seeds());
-      known.head().getFormerNodesList().forEach(needed::remove);
       needed.removeAll(known.nodes().keySet());
     }
     if (known.voters().size() == 1) {

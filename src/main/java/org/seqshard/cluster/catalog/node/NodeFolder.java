@@ -11,6 +11,7 @@ import java.util.Optional;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.raft.CheckedFile;
+import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
@@ -44,6 +45,7 @@ final class NodeFolder {
     try {
       Files.createDirectories(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+      Disk.syncWithParents(folder);
       this.identity = readOrDraw(folder.resolve("identity"));
       // A half-saved state may name samples that a purge must erase.
       OwnerOnly.deleteDrafts(folder);

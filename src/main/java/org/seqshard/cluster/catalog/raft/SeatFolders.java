@@ -1,6 +1,8 @@
 package org.seqshard.cluster.catalog.raft;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -42,6 +45,8 @@ public final class SeatFolders {
 
   private static final Logger LOG = LoggerFactory.getLogger(SeatFolders.class);
 
+  private static final Remains NONE = Remains.getDefaultInstance();
+
   /** Seats that fail before they have caught up must not pile up. */
   private static final int EARLIER_KEPT = 2;
 
@@ -56,12 +61,21 @@ public final class SeatFolders {
   Path create(long generation) throws IOException {
     List<Path> earlier = folders();
     if (earlier.size() > EARLIER_KEPT) {
-      Path best = Collections.max(earlier, Comparator.comparing(SeatFolders::read, MORE_COMPLETE));
-      earlier.stream().filter(folder -> !folder.equals(best)).forEach(SeatFolders::delete);
+      Map<Path, Remains> logs = Maps.toMap(earlier, folder -> withoutState(read(folder)));
+      Path best = Collections.max(earlier, Comparator.comparing(logs::get, MORE_COMPLETE));
+      earlier.stream()
+          .filter(folder -> !folder.equals(best) && !logs.getOrDefault(folder, NONE).getLacksLog())
+          .forEach(SeatFolders::delete);
     }
     hasEarlier = true;
     newest = Files.createTempDirectory(Files.createDirectories(root), generation + "-");
     return newest;
+  }
+
+  private static Remains withoutState(Remains log) {
+    return log.hasLedger()
+        ? log.toBuilder().setLedger(LedgerImage.getDefaultInstance()).build()
+        : log;
   }
 
   /** Ratis syncs its files, but not the folders that lead to them. */
@@ -86,10 +100,16 @@ public final class SeatFolders {
 
   /** The best log, applied to its end. No seat may be running. */
   public Remains best() {
-    return folders().stream()
-        .map(SeatFolders::read)
-        .max(MORE_COMPLETE)
-        .orElse(Remains.getDefaultInstance());
+    List<Remains> logs = folders().stream().map(SeatFolders::read).toList();
+    Remains best = logs.stream().max(MORE_COMPLETE).orElse(NONE);
+    List<Remains> rivals =
+        logs.stream()
+            .filter(log -> !best.hasLedger() || log.getGeneration() >= best.getGeneration())
+            .toList();
+    return best.toBuilder()
+        .setLacksLog(rivals.stream().anyMatch(Remains::getLacksLog))
+        .setUnreadable(rivals.stream().anyMatch(Remains::getUnreadable))
+        .build();
   }
 
   /** Call only once the newest seat has caught up with its group. */
@@ -124,29 +144,58 @@ public final class SeatFolders {
     }
   }
 
-  /** Damage makes a log shorter or absent, as a rollback would. */
+  /** Damage makes a log shorter or absent, as a rollback would. A failure to read it does not. */
   private static Remains read(Path folder) {
     try {
-      Optional<Path> snapshot =
-          snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
-      if (snapshot.isPresent()) {
-        var replay = new Replay(snapshot.get());
-        readLog(folder, replay::accept);
-        return replay.remains().setGeneration(generation(folder)).build();
+      return replay(folder, CorruptionPolicy.EXCEPTION);
+    } catch (IOException | UncheckedIOException _) {
+      // Ratis throws alike for damage, for the torn end that a crash leaves, and for a failed read.
+      boolean unreadable = !canRead(folder);
+      try {
+        if (!unreadable) {
+          return replay(folder, CorruptionPolicy.WARN_AND_RETURN);
+        }
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
       }
-    } catch (IOException e) {
-      LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
+      return Remains.newBuilder()
+          .setGeneration(generation(folder))
+          .setLacksLog(true)
+          .setUnreadable(unreadable)
+          .build();
     }
-    return Remains.getDefaultInstance();
   }
 
-  private static void readLog(Path folder, Consumer<LogEntryProto> reader) throws IOException {
+  private static boolean canRead(Path folder) {
+    try {
+      for (Path file : files(folder)) {
+        Files.copy(file, OutputStream.nullOutputStream());
+      }
+      return true;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
+  private static Remains replay(Path folder, CorruptionPolicy policy) throws IOException {
+    Optional<Path> snapshot =
+        snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
+    if (snapshot.isEmpty()) {
+      return NONE;
+    }
+    var replay = new Replay(snapshot.get());
+    readLog(folder, policy, replay::accept);
+    return replay.remains().setGeneration(generation(folder)).build();
+  }
+
+  private static void readLog(Path folder, CorruptionPolicy policy, Consumer<LogEntryProto> reader)
+      throws IOException {
     for (LogSegmentPath segment : segments(folder)) {
       LogSegment.readSegmentFile(
           segment.getPath().toFile(),
           segment.getStartEnd(),
           RatisSettings.ENTRY_LIMIT,
-          CorruptionPolicy.WARN_AND_RETURN,
+          policy,
           null,
           reader);
     }
@@ -161,11 +210,14 @@ public final class SeatFolders {
           versions.add(
               CheckedFile.read(snapshot, LedgerImage.parser()).getCatalog().getHead().getVersion());
         }
-        readLog(folder, entry -> versionBuiltOn(entry).ifPresent(versions::add));
+        readLog(
+            folder,
+            CorruptionPolicy.EXCEPTION,
+            entry -> versionBuiltOn(entry).ifPresent(versions::add));
       }
       return versions.stream().anyMatch(found -> found < version);
     } catch (IOException | UncheckedIOException _) {
-      // Most likely Ratis has just deleted a file. The next look will tell.
+      // Ratis has just deleted a file, or damage hides what follows it until that is erased too.
       return true;
     }
   }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.cluster.catalog.images.Images;
@@ -58,11 +59,11 @@ public final class Regrouping {
   private final Voter voter;
   private final Peers peers;
   private final Witnesses witnesses;
-  private final Supplier<Optional<CatalogHead>> firstLog;
+  private final Supplier<Optional<CatalogState>> firstLog;
   private long hopefulNanos = System.nanoTime();
   private long regroupedNanos = hopefulNanos;
   private int doublings;
-  private boolean nobodySeated;
+  private long recoveredIndex;
   private Set<String> awaited = Set.of();
 
   public Regrouping(String name, Voter voter, Peers peers, Witnesses witnesses) {
@@ -70,7 +71,11 @@ public final class Regrouping {
     this.voter = voter;
     this.peers = peers;
     this.witnesses = witnesses;
-    this.firstLog = Suppliers.memoize(() -> voter.logged().map(CatalogState::head));
+    this.firstLog = Suppliers.memoize(() -> voter.logged().map(Regrouping::withoutData));
+  }
+
+  private static CatalogState withoutData(CatalogState state) {
+    return CatalogState.of(state.toImage().toBuilder().clearRanges().clearSamples().build());
   }
 
   /** Starts the first group of a new cluster. */
@@ -112,7 +117,8 @@ public final class Regrouping {
     boolean hopeless = unseated || (stuck && withoutLost) || isSeatedButStuck();
     if (hopeless && (withoutLost || voters.getFirst().equals(name))) {
       long seen = standings.values().stream().mapToLong(Standing::getGeneration).max().orElse(0);
-      Optional<Testimony> testimony = witnesses.ask(known, withoutLost).map(this::withoutDeparted);
+      Optional<Testimony> testimony =
+          witnesses.ask(known, withoutLost).map(heard -> withoutDeparted(heard, known));
       if (testimony.isEmpty() || (!(stuck && withoutLost) && mustAwait(testimony.get()))) {
         return;
       }
@@ -135,18 +141,18 @@ public final class Regrouping {
     }
     return firstLog
         .get()
-        .filter(log -> log.getIndex() > known.index())
-        .map(log -> known.voters().stream().filter(log.getVotersList()::contains).toList())
+        .filter(log -> log.index() > known.index())
+        .map(log -> known.voters().stream().filter(log.voters()::contains).toList())
         .filter(staying -> staying.size() == known.voters().size() - 1 && staying.contains(name))
         .orElse(known.voters());
   }
 
   /** The log may have departures that the saved state lacks. */
-  private Testimony withoutDeparted(Testimony testimony) {
+  private Testimony withoutDeparted(Testimony testimony, CatalogState known) {
     Set<String> silent = new TreeSet<>(testimony.awaited());
-    silent.removeIf(
-        node -> firstLog.get().stream().anyMatch(log -> log.getFormerNodesList().contains(node)));
-    return new Testimony(silent, testimony.voters(), testimony.folders());
+    silent.removeIf(known::hasLetGo);
+    silent.removeIf(node -> firstLog.get().filter(log -> log.hasLetGo(node)).isPresent());
+    return new Testimony(silent, testimony.silent(), testimony.voters());
   }
 
   private boolean mustAwait(Testimony testimony) {
@@ -189,8 +195,12 @@ public final class Regrouping {
       next.removeAll(asked);
     } while (!next.isEmpty());
 
-    if (!frozen.keySet().containsAll(voters(best)) || !testimony.awaited().isEmpty()) {
-      best = recovered(best, frozen, testimony);
+    boolean mayLackVersions = mayLackVersions(best, frozen, testimony);
+    if (mayLackVersions && !withoutLost && !isAllThatIsLeft(known, frozen)) {
+      return;
+    }
+    if (mayLackVersions || !frozen.keySet().containsAll(voters(best))) {
+      best = recovered(best, frozen.keySet(), testimony, mayLackVersions);
     }
     frozen.keySet().retainAll(voters(best));
     List<SeatRecord> seats = frozen.values().stream().map(Remains::getSeat).toList();
@@ -207,36 +217,67 @@ public final class Regrouping {
           "The catalog resumes at version {} with voters {}.",
           best.getCatalog().getHead().getVersion(),
           taken.keySet());
-    } else if (!nobodySeated) {
-      LOG.warn(
-          "None of the voters {} can start a catalog log. Each needs 16 MB free.", frozen.keySet());
     }
-    nobodySeated = taken.isEmpty();
   }
 
-  private static LedgerImage recovered(
+  /** Whether the voters that are absent or have lost their logs could commit by themselves. */
+  private boolean mayLackVersions(
       LedgerImage best, Map<String, Remains> frozen, Testimony testimony) {
+    if (best.getCatalog().getHead().getIndex() == recoveredIndex) {
+      // The last try has allowed for them, and then seated too few.
+      return false;
+    }
     List<String> voters = voters(best);
-    LOG.warn("Going on with only {} of the voters {}.", frozen.keySet(), voters);
-    CatalogHead head = Recovery.withVoters(best.getCatalog().getHead(), frozen.keySet());
-    Set<String> sound = new TreeSet<>(Maps.filterValues(frozen, Remains::hasLedger).keySet());
-    sound.removeIf(node -> !voters.contains(node) && !testimony.voters().contains(node));
-    // A voter that has kept its folder and has no log was not yet admitted, and has voted on
-    // nothing.
-    best.getCatalog().getNodesList().stream()
-        .filter(node -> testimony.folders().contains(node.getFolder()))
-        .map(NodeRecord::getName)
-        .filter(node -> voters.contains(node) && frozen.containsKey(node))
-        .forEach(sound::add);
-    if (voters.size() - sound.size() > voters.size() / 2 || !testimony.awaited().isEmpty()) {
+    Map<String, NodeRecord> listed =
+        Maps.uniqueIndex(best.getCatalog().getNodesList(), NodeRecord::getName);
+    long sound =
+        frozen.entrySet().stream()
+            .filter(
+                node ->
+                    voters.contains(node.getKey()) || testimony.voters().contains(node.getKey()))
+            .filter(node -> hasAllItVotedOn(node.getValue(), listed.get(node.getKey())))
+            .count();
+    return voters.size() - sound > voters.size() / 2 || !testimony.awaited().isEmpty();
+  }
+
+  /** A voter that has kept its folder and has no log was not yet admitted. */
+  private static boolean hasAllItVotedOn(Remains voter, @Nullable NodeRecord listed) {
+    return !voter.getLacksLog()
+        && (voter.hasLedger() || (listed != null && listed.getFolder() == voter.getFolder()));
+  }
+
+  /** Neither a log that may yet be read nor any running node has more. */
+  private boolean isAllThatIsLeft(CatalogState known, Map<String, Remains> frozen) {
+    Set<String> unread = Set.copyOf(Maps.filterValues(frozen, Remains::getUnreadable).keySet());
+    if (!unread.isEmpty() && !unread.equals(awaited)) {
+      awaited = unread;
+      LOG.warn(
+          "The voters {} cannot read their catalog logs. Mend that, or give up what only those"
+              + " logs have with --recover.",
+          unread);
+    }
+    return unread.isEmpty() && witnesses.ask(known, true).isPresent();
+  }
+
+  private LedgerImage recovered(
+      LedgerImage best, Set<String> present, Testimony testimony, boolean mayLackVersions) {
+    if (!present.containsAll(voters(best))) {
+      LOG.warn("Going on with only {} of the voters {}.", present, voters(best));
+    }
+    CatalogHead head = Recovery.withVoters(best.getCatalog().getHead(), present);
+    Set<String> unlisted = new TreeSet<>(testimony.silent());
+    best.getCatalog().getNodesList().forEach(node -> unlisted.remove(node.getName()));
+    head = Recovery.withoutSeeds(head, unlisted);
+    if (mayLackVersions) {
       long newest = head.getVersion();
       head = Recovery.pastLostVersions(head, System.currentTimeMillis());
       LOG.warn(
-          "The lost voters may have made versions after {}. Those are lost, and so that no number is"
-              + " used twice, the same samples go on as version {}.",
+          "Voters that are lost or have lost their logs may have made versions after {}. Those are"
+              + " lost, and so that no number is used twice, the same samples go on as version {}.",
           newest,
           head.getVersion());
     }
+    recoveredIndex = head.getIndex();
     return best.toBuilder().setCatalog(best.getCatalog().toBuilder().setHead(head)).build();
   }
 

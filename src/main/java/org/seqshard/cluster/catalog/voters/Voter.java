@@ -17,6 +17,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.NewGroup;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Remains;
 import org.seqshard.wire.SeatRecord;
 import org.seqshard.wire.Standing;
@@ -42,6 +43,7 @@ public final class Voter implements AutoCloseable {
   private static final Duration RETRY_DISK_AFTER = Duration.ofSeconds(3);
 
   private final String name;
+  private final long identity;
   private final SeatFolders folders;
   private final Peers peers;
   private final ImageShelf shelf;
@@ -54,8 +56,9 @@ public final class Voter implements AutoCloseable {
   private volatile boolean hasBeenSeated;
   private boolean closed;
 
-  public Voter(String name, Path folder, Peers peers, ImageShelf shelf, Committed committed) {
-    this.name = name;
+  public Voter(NodeRecord self, Path folder, Peers peers, ImageShelf shelf, Committed committed) {
+    this.name = self.getName();
+    this.identity = self.getFolder();
     this.folders = new SeatFolders(folder);
     this.peers = peers;
     this.shelf = shelf;
@@ -90,6 +93,12 @@ public final class Voter implements AutoCloseable {
         .map(found -> CatalogState.of(found.getLedger().getCatalog()));
   }
 
+  /** Whether it has a log of some cluster, if only one that cannot be read just now. */
+  public synchronized boolean hasLog() {
+    Remains best = folders.best();
+    return best.hasLedger() || best.getUnreadable();
+  }
+
   synchronized SeatRecord invite(GroupRequest group) {
     requireCluster(group);
     neededNanos = System.nanoTime();
@@ -119,7 +128,7 @@ public final class Voter implements AutoCloseable {
     neededNanos = System.nanoTime();
     promisedGeneration = group.getGeneration();
     promisedSeat = Seat.draw(name);
-    var remains = folders.best().toBuilder().setSeat(promisedSeat);
+    var remains = folders.best().toBuilder().setSeat(promisedSeat).setFolder(identity);
     if (remains.hasLedger()) {
       remains.getLedgerBuilder().setCatalog(shelf.abridge(remains.getLedger().getCatalog()));
     }
@@ -203,7 +212,7 @@ public final class Voter implements AutoCloseable {
 
   private void diskFailed(Throwable cause) {
     retryNanos = System.nanoTime() + RETRY_DISK_AFTER.toNanos();
-    LOG.warn("{} cannot vote. Is its disk full? {}", name, cause.toString());
+    LOG.warn("{} cannot vote. Has its disk 16 MB free? {}", name, cause.toString());
   }
 
   private long highestGeneration() {

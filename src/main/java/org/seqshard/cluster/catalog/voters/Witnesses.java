@@ -10,10 +10,10 @@ public interface Witnesses {
    * What they said.
    *
    * @param awaited the silent nodes without whose word the state may be a rolled-back one
+   * @param silent all that were asked in vain
    * @param voters those that answered, by their present names
-   * @param folders the identities of all that answered
    */
-  record Testimony(Set<String> awaited, Set<String> voters, Set<Long> folders) {}
+  record Testimony(Set<String> awaited, Set<String> silent, Set<String> voters) {}
 
   /** Empty if one knows better, in which case this node is catching up. Blocks. */
   Optional<Testimony> ask(CatalogState known, boolean everyNode);

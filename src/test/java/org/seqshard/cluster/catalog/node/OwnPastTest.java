@@ -1,5 +1,6 @@
 package org.seqshard.cluster.catalog.node;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -9,6 +10,7 @@ import static org.seqshard.cluster.catalog.node.Nodes.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Disk;
 import org.seqshard.wire.Command;
@@ -42,6 +45,13 @@ class OwnPastTest {
 
   private static void assertWaits(CompletableFuture<Void> start) {
     assertThrows(TimeoutException.class, () -> start.get(8, TimeUnit.SECONDS));
+  }
+
+  /** Drains the last node, which leaves so many voters. */
+  private static void drainDownTo(Nodes nodes, int voters) {
+    var drain = DrainNode.newBuilder().setNode(nodes.name(voters)).setDraining(true);
+    nodes.at(0).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
+    await(() -> nodes.at(0).current().voters().size() == voters);
   }
 
   /** As its service manager would. */
@@ -158,15 +168,38 @@ class OwnPastTest {
   @Test
   void seedThatHasLeftIsNotAwaited() {
     try (var nodes = new Nodes(root, 3)) {
-      var drain = DrainNode.newBuilder().setNode(nodes.name(2)).setDraining(true);
-      nodes.at(0).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
-      await(() -> nodes.at(0).current().voters().size() == 2);
+      drainDownTo(nodes, 2);
       nodes.kill(2);
       var remove = RemoveNode.newBuilder().setNode(nodes.name(2));
       nodes.at(0).submit(Command.newBuilder().setRemoveNode(remove)).orThrow();
       nodes.kill(0, 1);
       nodes.start(0, 1);
       nodes.assertAllRead(0, 0, 1);
+    }
+  }
+
+  @Test
+  void loneVoterDoesNotAwaitADrainedNode() {
+    try (var nodes = Nodes.withOneCopy(root, 2)) {
+      drainDownTo(nodes, 1);
+      var folder = new NodeFolder(nodes.folder(0));
+      await(() -> folder.load().filter(s -> s.voters().size() == 1 && s.epoch() > 1).isPresent());
+      nodes.kill(nodes.all());
+      nodes.start(0);
+      nodes.assertAllRead(0, 0);
+    }
+  }
+
+  /** The last node is a seed that never joined. */
+  @Test
+  void nodesThatARecoveryGaveUpAreNotAwaited() {
+    try (var nodes = new Nodes(root, 4, 3)) {
+      nodes.kill(0, 1, 2);
+      nodes.launch(0, true).join();
+      long version = nodes.commit(0);
+      nodes.kill(0);
+      nodes.start(0);
+      nodes.assertAllRead(version, 0);
     }
   }
 
@@ -179,9 +212,7 @@ class OwnPastTest {
       nodes.start(nodes.all());
       await(() -> nodes.at(0).current().voters().size() == 3);
       nodes.kill(2);
-      var drain = DrainNode.newBuilder().setNode(nodes.name(2)).setDraining(true);
-      nodes.at(0).submit(Command.newBuilder().setDrainNode(drain)).orThrow();
-      await(() -> nodes.at(0).current().voters().size() == 2);
+      drainDownTo(nodes, 2);
       nodes.commit(0);
       nodes.kill(0, 1);
       for (int node = 0; node < 2; node++) {
@@ -268,6 +299,63 @@ class OwnPastTest {
       var _ = nodes.launch(1, false);
       nodes.launch(0, true).join();
       nodes.assertAllRead(version, 0, 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void versionThatOnlyEmptiedVotersKnewIsNotMadeAgain(boolean recover) throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.commit(2);
+      nodes.kill(2);
+      nodes.commit(0);
+      nodes.kill(0, 1);
+      for (int node = 0; node < 2; node++) {
+        nodes.wipe(node);
+      }
+      nodes.markFounding();
+      IntStream.of(0, 1).forEach(node -> nodes.launch(node, false).isDone());
+      nodes.launch(2, recover).join();
+      nodes.assertAllRead(1_000_001, nodes.all());
+    }
+  }
+
+  /** Of a lone voter at version 1 whose saved state is at 0: stops it, and finds its snapshot. */
+  private static Path snapshotAheadOfTheSavedState(Nodes nodes) throws IOException {
+    Path state = nodes.folder(0).resolve("state");
+    await(() -> Files.exists(state));
+    byte[] early = Files.readAllBytes(state);
+    nodes.commit(0);
+    nodes.kill(0);
+    Files.write(state, early);
+    try (var paths = Files.walk(nodes.folder(0))) {
+      return paths
+          .filter(path -> path.toString().matches(".*snapshot[._\\d]+"))
+          .collect(onlyElement());
+    }
+  }
+
+  @Test
+  void versionThatOnlyADamagedLogHadIsNotMadeAgain() throws IOException {
+    try (var nodes = Nodes.withOneCopy(root, 1)) {
+      Files.writeString(snapshotAheadOfTheSavedState(nodes), "damaged");
+      nodes.start(0);
+      nodes.assertAllRead(1_000_000, 0);
+    }
+  }
+
+  @Test
+  void logThatCannotBeReadForAWhileIsAwaited() throws IOException {
+    try (var nodes = Nodes.withOneCopy(root, 1)) {
+      Path snapshot = snapshotAheadOfTheSavedState(nodes);
+      Path aside = Files.move(snapshot, root.resolve("aside"));
+      // A regular file whose every read fails, even for root.
+      Files.createSymbolicLink(snapshot, Path.of("/proc/self/mem"));
+      CompletableFuture<Void> start = nodes.launch(0, false);
+      assertWaits(start);
+      Files.move(aside, snapshot, StandardCopyOption.ATOMIC_MOVE);
+      start.join();
+      nodes.assertAllRead(1, 0);
     }
   }
 
