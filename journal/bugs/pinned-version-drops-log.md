@@ -11,3 +11,5 @@ An independent model-run tester of the fixes found it on real nodes. No release 
 **Fix.** Only the number and the date of the commit are compared. The other places that compare versions, `LostVersions` and `Rivalry`, did so already.
 
 **What went wrong on the way.** The new field was added without looking for who compares whole records, and no test had a pin and a lagging saved state together. The test fails without the fix.
+
+**Shown again.** Three real nodes were killed after a pin and two removals, and their saved states put back to the time of the pin. Before the fix they resumed at version 1 with both samples back, and after it at version 3.
