@@ -1,10 +1,17 @@
 package org.seqshard.common;
 
+import com.carrotsearch.hppc.ObjectLongHashMap;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.lang3.function.FailableRunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The heap that queries may hold, one by one and all at once. Nothing waits for it. Thread-safe.
+ * The heap that queries may hold: one by one, for each user and all at once. Only a query whose
+ * answer has begun waits for it, since that one can no longer be refused. Thread-safe.
  */
 public final class MemoryBudget {
   private static final long STEP_BYTES = 64 << 10;
@@ -13,6 +20,11 @@ public final class MemoryBudget {
    * A lease of so little is never refused, which keeps small queries answered beside large ones.
    */
   private static final long SMALL_BYTES = 256 << 10;
+
+  /** A user may hold so many times what is left free, so some is always left for the next. */
+  private static final int TIMES_THE_FREE = 4;
+
+  private static final long LOOK_NANOS = 10_000_000;
 
   private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
@@ -24,17 +36,28 @@ public final class MemoryBudget {
 
   private final long queryBytes;
   private final long totalBytes;
-  private final AtomicLong freeBytes;
+  private final ScopedValue<Claim> current = ScopedValue.newInstance();
+  private final ObjectLongHashMap<String> heldByUser = new ObjectLongHashMap<>();
+
+  /** What each query that waits needs in all. */
+  private final Map<Claim, Long> waiting = new HashMap<>();
+
+  private volatile long freeBytes;
 
   public MemoryBudget(long queryBytes, long totalBytes) {
     this.queryBytes = queryBytes;
     this.totalBytes = totalBytes;
-    this.freeBytes = new AtomicLong(totalBytes);
+    this.freeBytes = totalBytes;
   }
 
   /** Whether under a quarter is left. */
   public boolean runsShort() {
-    return freeBytes.get() < totalBytes / 4;
+    return freeBytes < totalBytes / 4;
+  }
+
+  /** What one user gets of a budget that nobody else uses. */
+  private long userBytes() {
+    return totalBytes / (TIMES_THE_FREE + 1) * TIMES_THE_FREE;
   }
 
   private SeqshardException tooLarge(String holder) {
@@ -44,18 +67,101 @@ public final class MemoryBudget {
             .formatted(holder, queryBytes >> 20));
   }
 
-  /** Takes all of the bytes or none. */
-  private boolean reserve(long bytes) {
-    return freeBytes.getAndUpdate(free -> free >= bytes ? free - bytes : free) >= bytes;
-  }
-
   private static SeqshardException overloaded() {
     return new SeqshardException(
         ErrorCode.OVERLOADED, "Other queries hold the memory that this one needs. Try again soon.");
   }
 
+  /** Takes all of the bytes or none. */
+  private synchronized boolean reserve(@Nullable Claim claim, long bytes) {
+    boolean fits = claim == null ? bytes <= freeBytes : claim.mayTake(bytes);
+    if (fits) {
+      count(claim, bytes);
+    }
+    return fits;
+  }
+
+  private synchronized void count(@Nullable Claim claim, long bytes) {
+    freeBytes = freeBytes - bytes;
+    if (claim != null) {
+      claim.heldBytes = claim.heldBytes + bytes;
+      if (heldByUser.addTo(claim.user, bytes) == 0) {
+        heldByUser.remove(claim.user);
+      }
+    }
+  }
+
+  /** False if the queries that wait would then be waiting for each other. */
+  private synchronized boolean startWaiting(Claim claim, long bytes) {
+    long needed = claim.heldBytes + bytes;
+    if (needed + waiting.values().stream().mapToLong(Long::longValue).sum() > userBytes()) {
+      return false;
+    }
+    waiting.put(claim, needed);
+    return true;
+  }
+
+  private synchronized void stopWaiting(Claim claim) {
+    waiting.remove(claim);
+  }
+
+  /** All that one query holds, in however many leases. */
+  public final class Claim {
+    private final String user;
+    private final BooleanSupplier answerHasBegun;
+    private final Cancellation cancellation;
+    private volatile long heldBytes;
+
+    public Claim(String user, BooleanSupplier answerHasBegun, Cancellation cancellation) {
+      this.user = user;
+      this.answerHasBegun = answerHasBegun;
+      this.cancellation = cancellation;
+    }
+
+    /** Runs the query. Every lease that this thread opens meanwhile is part of the claim. */
+    public <X extends Exception> void run(FailableRunnable<X> query) throws X {
+      var _ =
+          ScopedValue.where(current, this)
+              .call(
+                  () -> {
+                    query.run();
+                    return true;
+                  });
+    }
+
+    /** Listings that have begun may overdraw by a sixth, so that most never have to wait. */
+    private boolean mayTake(long bytes) {
+      long left = freeBytes - bytes;
+      long overdraft = totalBytes / 6;
+      return heldByUser.get(user) + bytes <= TIMES_THE_FREE * left
+          || (answerHasBegun.getAsBoolean()
+              && heldBytes + bytes <= overdraft
+              && -left <= overdraft);
+    }
+
+    /** Whether the lease has got the bytes. */
+    private boolean await(Lease lease, long bytes) {
+      if (!answerHasBegun.getAsBoolean() || !startWaiting(this, bytes)) {
+        return false;
+      }
+      try {
+        while (!lease.tryTake(bytes)) {
+          if (lease.wouldBeTooLarge(bytes) || Thread.currentThread().isInterrupted()) {
+            return false;
+          }
+          cancellation.check();
+          LockSupport.parkNanos(LOOK_NANOS);
+        }
+        return true;
+      } finally {
+        stopWaiting(this);
+      }
+    }
+  }
+
   /** Bytes that come and go. A refusal changes nothing, and nothing counts once it is closed. */
   public final class Lease implements AutoCloseable {
+    private final @Nullable Claim claim = current.isBound() ? current.get() : null;
     private final String holder;
     private long heldBytes;
     private boolean closed;
@@ -66,15 +172,20 @@ public final class MemoryBudget {
     }
 
     /** Throws OVERLOADED or TOO_LARGE if the bytes cannot be had. */
-    public synchronized void take(long bytes) {
-      if (!tryTake(bytes)) {
+    public void take(long bytes) {
+      if (!tryTake(bytes) && (claim == null || !claim.await(this, bytes))) {
         throw refusal(bytes);
       }
     }
 
     /** Why so many more bytes could not be had. */
-    public synchronized SeqshardException refusal(long bytes) {
-      return heldBytes + bytes > queryBytes ? tooLarge(holder) : overloaded();
+    public SeqshardException refusal(long bytes) {
+      return wouldBeTooLarge(bytes) ? tooLarge(holder) : overloaded();
+    }
+
+    private synchronized boolean wouldBeTooLarge(long bytes) {
+      return heldBytes + bytes > queryBytes
+          || (claim != null && claim.heldBytes + stepsFor(bytes) > userBytes());
     }
 
     public synchronized boolean tryTake(long bytes) {
@@ -83,8 +194,8 @@ public final class MemoryBudget {
         insist(bytes);
         return true;
       }
-      long more = inSteps(held) - inSteps(heldBytes);
-      boolean taken = held <= queryBytes && (more == 0 || reserve(more));
+      long more = stepsFor(bytes);
+      boolean taken = held <= queryBytes && (more == 0 || reserve(claim, more));
       heldBytes = taken ? held : heldBytes;
       return taken;
     }
@@ -92,16 +203,20 @@ public final class MemoryBudget {
     /** Counts the bytes even past the budget, for a holder that something else keeps small. */
     public synchronized void insist(long bytes) {
       if (!closed) {
-        long more = inSteps(heldBytes + bytes) - inSteps(heldBytes);
+        long more = stepsFor(bytes);
         heldBytes += bytes;
         if (more != 0) {
-          freeBytes.addAndGet(-more);
+          count(claim, more);
         }
       }
     }
 
     public void give(long bytes) {
       insist(-bytes);
+    }
+
+    private long stepsFor(long bytes) {
+      return inSteps(heldBytes + bytes) - inSteps(heldBytes);
     }
 
     /** Most leases never reach the first step, and so touch nothing shared. */
@@ -133,9 +248,10 @@ public final class MemoryBudget {
     }
   }
 
-  /** What one query holds. For one thread. */
+  /** What one query's operators hold, at their fullest. For one thread. */
   public final class Account implements AutoCloseable {
     private final IdentityHashMap<Object, Holding> holdings = new IdentityHashMap<>(4);
+    private final Lease lease = new Lease("Sorting, joining and grouping");
     private long heldBytes;
     private long reservedBytes;
 
@@ -155,18 +271,15 @@ public final class MemoryBudget {
         throw tooLarge(holder);
       }
       if (heldBytes > reservedBytes) {
-        long more = heldBytes - reservedBytes + STEP_BYTES;
-        if (!reserve(more)) {
-          throw overloaded();
-        }
-        reservedBytes += more;
+        long wanted = Math.min(queryBytes, heldBytes + STEP_BYTES / 2);
+        lease.take(wanted - reservedBytes);
+        reservedBytes = wanted;
       }
     }
 
     @Override
     public void close() {
-      freeBytes.addAndGet(reservedBytes);
-      reservedBytes = 0;
+      lease.close();
     }
   }
 }

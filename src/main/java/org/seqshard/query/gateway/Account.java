@@ -25,6 +25,11 @@ public interface Account {
   /** Returns once the query is one of the few heavy ones. This may wait or throw. */
   default void becomeHeavy() {}
 
+  /** Whether rows have gone to the client, so that a refusal could only break the transfer. */
+  default boolean answerHasBegun() {
+    return false;
+  }
+
   /** Runs the action whenever the query is about to wait for a place, until the result is run. */
   default Runnable beforeEachWait(Runnable action) {
     return () -> {};

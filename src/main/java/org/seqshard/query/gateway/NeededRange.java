@@ -146,12 +146,16 @@ final class NeededRange {
     return failed == null ? 0 : failed.count;
   }
 
-  /** Whether it is time to give up. To be asked regularly, as it also starts the wait. */
-  boolean lost(long now) {
+  /**
+   * Whether it is time to give up. To be asked regularly, as it also starts the wait.
+   *
+   * @param waitsForRoom whether to keep asking a replica that says that it is full
+   */
+  boolean lost(long now, boolean waitsForRoom) {
     boolean allFailed = true;
     boolean allTried = true;
     for (NodeLink replica : route.replicas()) {
-      boolean failed = isFailing(replica, now);
+      boolean failed = isFailing(replica, now) && !(waitsForRoom && isFull(replica));
       if (!replica.suspect(now) && !failed) {
         if (replica.connected()) {
           stuck = false;
@@ -181,6 +185,12 @@ final class NeededRange {
     Call call = callTo(replica);
     boolean working = call != null && call.overNanos(Timing.RETRY_GAP, now);
     return !working || (failed.refusal != null && failed.count >= MOST_REFUSALS);
+  }
+
+  private boolean isFull(NodeLink replica) {
+    Failures failed = failures.get(replica);
+    SeqshardException refusal = failed == null ? null : failed.refusal;
+    return refusal != null && refusal.code() == ErrorCode.OVERLOADED;
   }
 
   private @Nullable Call callTo(NodeLink replica) {

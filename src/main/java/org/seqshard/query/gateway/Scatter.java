@@ -79,7 +79,7 @@ final class Scatter implements AutoCloseable {
   private long neededNanos;
   private long lostSinceNanos;
   private boolean someLost;
-  private int mostStreams = MAX_STREAMS;
+  private int mostCalls;
   private int window;
   private int callsMade;
   private boolean lookPutOff;
@@ -92,6 +92,7 @@ final class Scatter implements AutoCloseable {
     this.startNanos = clock.nanos();
     this.memory = context.shared.lease();
     this.events = new Inbox(memory);
+    this.mostCalls = errand.streams() ? MAX_STREAMS : Integer.MAX_VALUE;
     long itemBytes = 0;
     for (NeededRange need : errand.needs()) {
       open.put(need.route().range().getId(), need);
@@ -189,14 +190,17 @@ final class Scatter implements AutoCloseable {
     call.needs().forEach(need -> need.ended(call, null, now));
   }
 
-  /** Short of memory, a listing goes on a batch at a time, as one of the few heavy queries. */
+  /**
+   * Short of memory, a listing goes on a reply at a time, as one of the few heavy queries. So does
+   * any step of a query whose answer has begun.
+   */
   private void narrow(SeqshardException why) {
-    if (!errand.streams()) {
+    if (!errand.streams() && !context.account.answerHasBegun()) {
       throw why;
     }
     rest();
     context.account.becomeHeavy();
-    mostStreams = 1;
+    mostCalls = 1;
     window = 1;
     events.takeAll();
   }
@@ -315,7 +319,7 @@ final class Scatter implements AutoCloseable {
       need.ended(call, error, now);
       leftOver |= !need.done();
     }
-    if (leftOver || errand.streams()) {
+    if (leftOver || takesTurns()) {
       launch(false, now);
     }
     if (!leftOver && stragglers.ended(call, now - startNanos)) {
@@ -375,7 +379,7 @@ final class Scatter implements AutoCloseable {
     boolean lost = false;
     boolean inDoubt = false;
     for (NeededRange need : open.values()) {
-      lost |= need.lost(now);
+      lost |= need.lost(now, context.account.answerHasBegun());
       inDoubt |= need.stuck() && !need.longStuck();
     }
     lostSinceNanos = someLost ? lostSinceNanos : now;
@@ -415,11 +419,16 @@ final class Scatter implements AutoCloseable {
       window = Math.clamp(MAX_STREAMS / byNode.size(), 1, MAX_BATCHES_A_STREAM);
     }
     for (var node : byNode) {
-      if (errand.streams() && calls.stream().filter(c -> !c.overdue()).count() >= mostStreams) {
+      if (takesTurns() && calls.stream().filter(c -> !c.overdue()).count() >= mostCalls) {
         return;
       }
       start(new Call(node.getKey(), node.getValue(), false, events, now));
     }
+  }
+
+  /** Whether some ranges may be left until a call ends. */
+  private boolean takesTurns() {
+    return mostCalls < Integer.MAX_VALUE;
   }
 
   private void start(Call call) {

@@ -28,6 +28,7 @@ public final class LaneTicket implements Account, AutoCloseable {
   private volatile Lane.Place place;
   private volatile String sql = "";
   private volatile Weight weight = Weight.LIGHT;
+  private volatile boolean answerHasBegun;
   private final Set<Runnable> beforeWaits = new CopyOnWriteArraySet<>();
   private double chargedNanos;
   private long queuedNanos;
@@ -111,6 +112,17 @@ public final class LaneTicket implements Account, AutoCloseable {
   public void becomeHeavy() {
     moveTo(Weight.HEAVY);
     await();
+  }
+
+  /** To be called before the first byte of a long answer is sent. This may wait or throw. */
+  public void beginAnswer() {
+    becomeHeavy();
+    answerHasBegun = true;
+  }
+
+  @Override
+  public boolean answerHasBegun() {
+    return answerHasBegun;
   }
 
   private synchronized void moveTo(Weight heavier) {

@@ -60,8 +60,16 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation());
-        MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
+    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
+      MemoryBudget.OF_HEAP.new Claim(ticket.user(), ticket::answerHasBegun, exchange.cancellation())
+          .run(() -> answer(exchange, ticket, start, format, search));
+    }
+  }
+
+  private void answer(
+      Exchange exchange, LaneTicket ticket, byte[] start, OutputFormat format, Search search)
+      throws IOException {
+    try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
       Query query = parse(wholeBody(start, exchange, ticket), memory);
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
@@ -76,7 +84,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
           exchange.send(
               format.contentType(),
               out -> exchange.note("rows", format.write(result, out)),
-              ticket::becomeHeavy);
+              ticket::beginAnswer);
         }
       }
     }

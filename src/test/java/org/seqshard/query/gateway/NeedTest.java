@@ -49,7 +49,7 @@ class NeedTest {
     replica.failed();
     for (int look = 0; look < 200; look++) {
       now += LOOK_NANOS;
-      assertFalse(need.lost(now));
+      assertFalse(need.lost(now, false));
     }
     failCall();
 
@@ -60,8 +60,8 @@ class NeedTest {
   void timeInWhichTheQueryDidNotRunIsNotCounted() {
     failCall();
 
-    assertFalse(need.lost(now));
-    assertFalse(need.lost(now + SECONDS.toNanos(30)));
+    assertFalse(need.lost(now, false));
+    assertFalse(need.lost(now + SECONDS.toNanos(30), false));
   }
 
   @Test
@@ -81,7 +81,7 @@ class NeedTest {
 
   private long secondsUntilLost() {
     long start = now;
-    while (!need.lost(now)) {
+    while (!need.lost(now, false)) {
       now += LOOK_NANOS;
     }
     return (now - start) / SECONDS.toNanos(1);

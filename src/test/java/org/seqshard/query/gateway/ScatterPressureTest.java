@@ -9,6 +9,7 @@ import static org.seqshard.cluster.net.Timing.SECOND;
 
 import io.grpc.stub.StreamObserver;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,44 @@ class ScatterPressureTest {
       others.take(BUDGET_BYTES);
       assertEquals(ErrorCode.OVERLOADED, failure(listings(1)).code());
     }
+  }
+
+  @Test
+  void countWithinAnAnswerThatHasBegunGoesOnWhileOthersHoldTheMemory() {
+    List<Route> routes =
+        IntStream.range(0, 5).mapToObj(id -> route(id, node(Served::countManyGroups))).toList();
+    try (var others = budget.new Lease("others")) {
+      others.take(BUDGET_BYTES);
+      finish(scatter(true, begun(), routes));
+    }
+
+    assertEquals(Collections.nCopies(5, List.of(0)), List.copyOf(parts.values()));
+    assertTrue(isFree(BUDGET_BYTES));
+  }
+
+  @Test
+  void listingThatHasBegunWaitsForAPlaceOnTheShards() {
+    Node full = node(call -> call.fail(ErrorCode.OVERLOADED));
+    world.after(20 * SECOND, () -> full.shard.script = Served::list);
+
+    finish(scatter(false, begun(), List.of(route(0, full))));
+    assertEveryPartCameOnce(1);
+  }
+
+  @Test
+  void listingThatWaitsForAPlaceOnTheShardsNamesARangeThatIsThenLost() {
+    Node full = node(call -> call.fail(ErrorCode.OVERLOADED));
+    world.after(3 * SECOND, full.machine::kill);
+
+    Scatter scatter = scatter(false, begun(), List.of(route(0, full)));
+    assertEquals("[0]", assertThrows(SeqshardException.class, () -> finish(scatter)).getMessage());
+  }
+
+  private Account begun() {
+    LaneTicket ticket =
+        new Admission(1, () -> 1, () -> false, world::now).admit("ada", new Cancellation());
+    ticket.beginAnswer();
+    return ticket;
   }
 
   @ParameterizedTest

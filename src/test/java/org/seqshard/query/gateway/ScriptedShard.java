@@ -56,11 +56,16 @@ final class ScriptedShard extends ShardGrpc.ShardImplBase {
     }
 
     void count() {
+      count(ShardReply.newBuilder());
+    }
+
+    void countManyGroups() {
+      count(ShardReply.newBuilder().setRows(ROWS));
+    }
+
+    private void count(ShardReply.Builder reply) {
       var ranges = request.getRangesList().stream().map(RangeRead::getRange).toList();
-      send(
-          ShardAnswer.newBuilder()
-              .setEnd(true)
-              .setReply(ShardReply.newBuilder().addAllRanges(ranges)));
+      send(ShardAnswer.newBuilder().setEnd(true).setReply(reply.addAllRanges(ranges)));
     }
 
     void fail(ErrorCode code) {

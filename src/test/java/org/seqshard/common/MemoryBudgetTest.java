@@ -1,0 +1,139 @@
+package org.seqshard.common;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.seqshard.common.MemoryBudget.Claim;
+import org.seqshard.common.MemoryBudget.Lease;
+
+/** With the sizes of the default heap. */
+class MemoryBudgetTest {
+  private static final long MIB = 1 << 20;
+
+  private final MemoryBudget budget = new MemoryBudget(256 * MIB, 384 * MIB);
+  private final Cancellation cancellation = new Cancellation();
+
+  @Test
+  void oneUsersQueriesLeaveRoomForAnothers() {
+    while (lease(query("ada")).tryTake(MIB)) {}
+
+    assertTrue(lease(query("bob")).tryTake(60 * MIB));
+    assertTrue(lease(query("cy")).tryTake(12 * MIB));
+  }
+
+  @Test
+  void leasesOfOneQueryShareOneLimit() {
+    Claim query = query("ada");
+    Lease groups = lease(query);
+    groups.take(200 * MIB);
+
+    assertEquals(ErrorCode.TOO_LARGE, failure(() -> lease(query).take(150 * MIB)));
+    assertEquals(ErrorCode.OVERLOADED, failure(() -> lease(query("ada")).take(150 * MIB)));
+    groups.close();
+    assertTrue(lease(query).tryTake(256 * MIB));
+  }
+
+  @Test
+  void smallSortIsNotRefusedBesideLargeOnes() {
+    fill();
+    try (var account = budget.new Account()) {
+      MemoryBudget.Holding holding = account.holdAfresh(this, "ORDER BY");
+      holding.add(100_000);
+      assertEquals(ErrorCode.OVERLOADED, failure(() -> holding.add(MIB)));
+    }
+  }
+
+  @Test
+  void listingsThatHaveBegunOverdrawABoundedAmount() {
+    fill();
+
+    assertTrue(lease(begun()).tryTake(40 * MIB));
+    assertFalse(lease(begun()).tryTake(40 * MIB));
+    assertFalse(lease(query("bob")).tryTake(MIB));
+  }
+
+  @Test
+  void listingThatHasBegunWaitsForMore() {
+    Lease others = fill();
+    CompletableFuture<Boolean> taken = startWaiting(200 * MIB);
+
+    others.close();
+    assertTrue(taken.join());
+  }
+
+  @Test
+  void waitEndsWithItsQuery() {
+    fill();
+    CompletableFuture<Boolean> taken = startWaiting(200 * MIB);
+
+    cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Time is up.");
+    assertFalse(taken.join());
+  }
+
+  @Test
+  void listingsNeverWaitForEachOther() {
+    Lease second = lease(begun());
+    second.take(200 * MIB);
+    CompletableFuture<Boolean> first = startWaiting(200 * MIB);
+
+    Lease others = budget.new Lease("others");
+    others.take(150 * MIB);
+    assertEquals(ErrorCode.OVERLOADED, failure(() -> second.take(50 * MIB)));
+    second.close();
+    others.close();
+    assertTrue(first.join());
+  }
+
+  private CompletableFuture<Boolean> startWaiting(long bytes) {
+    Lease lease = lease(begun());
+    var taken = new CompletableFuture<Boolean>();
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try {
+                    lease.take(bytes);
+                    taken.complete(true);
+                  } catch (SeqshardException _) {
+                    taken.complete(false);
+                  }
+                });
+    while (thread.getState() != Thread.State.TIMED_WAITING) {
+      assertFalse(taken.isDone(), "it does not wait");
+      Thread.onSpinWait();
+    }
+    return taken;
+  }
+
+  private Lease fill() {
+    Lease others = budget.new Lease("others");
+    others.insist(384 * MIB);
+    return others;
+  }
+
+  private Claim query(String user) {
+    return budget.new Claim(user, () -> false, cancellation);
+  }
+
+  private Claim begun() {
+    return budget.new Claim("ada", () -> true, cancellation);
+  }
+
+  private Lease lease(Claim claim) {
+    List<Lease> opened = new ArrayList<>();
+    claim.run(() -> opened.add(budget.new Lease("a step")));
+    return opened.getFirst();
+  }
+
+  private static ErrorCode failure(Executable taking) {
+    return assertThrows(SeqshardException.class, taking).code();
+  }
+}
