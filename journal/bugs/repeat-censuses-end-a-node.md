@@ -20,4 +20,4 @@ A lease of up to 256 KiB is never refused, but it now counts. Before, every call
 
 **Cost.** The protocol between nodes changes. A small census takes a few locks that nobody else wants. A count whose replies pass 256 KiB can now get 429 while sorts hold the whole budget.
 
-**Left.** The gateway's budget has no share for each user, so one user's large sorts can have another's refused. Memory outside the heap is in no budget. We measured it once: three nodes with the default heap had 90 unread listings, 200 clients of a repeat, six sorts and a load of 240 Mb at once. No node ended, and each peaked at 1.4 GiB of anonymous memory.
+**Left.** Memory outside the heap is in no budget. We measured it once: three nodes with the default heap had 90 unread listings, 200 clients of a repeat, six sorts and a load of 240 Mb at once. No node ended, and each peaked at 1.4 GiB of anonymous memory.

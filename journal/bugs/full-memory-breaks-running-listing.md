@@ -1,0 +1,24 @@
+# A listing that has begun breaks when others fill the gateway's memory
+
+**State:** fixed
+
+**Test:** `MemoryBudgetTest.listingsThatHaveBegunOverdrawABoundedAmount`, `listingThatHasBegunWaitsForMore`, `listingsNeverWaitForEachOther`, `ScatterPressureTest.countWithinAnAnswerThatHasBegunGoesOnWhileOthersHoldTheMemory`, `listingThatHasBegunWaitsForAPlaceOnTheShards`
+
+Found by an independent model-run tester of the fixes. [Charging for replies](repeat-censuses-end-a-node.md) had made it worse than in 0.2.0. We showed it again on three nodes: a listing was begun, unread sorts filled the budget, and the listing was read on. One with `sequence_at` broke after 30,256 of 400,001 lines, and a `UNION ALL` with a sort broke too.
+
+**Cause.** Only a scatter that streams rows could go on without memory. Every other step of a query threw `OVERLOADED`, also after the status 200 had gone out: a fetch of letters, the next motifs, a later arm of a `UNION ALL`, a far join. So did a shard that had no place for a second.
+
+**Fix.** A query knows when its answer has begun, and from then on is not refused.
+
+- Any scatter that finds no memory goes on one reply at a time.
+- A shard that says it is full is asked again until the timeout. One that falls silent is still named.
+- While the query holds under a sixth of the budget, it may overdraw the budget by a sixth. A fetch of letters or a far join fits in that.
+- Beyond that it waits, in `Lease.take`, so no operator can forget to. At most six queries can, since each has a heavy place.
+
+**Not chosen.** Waiting alone would leave a listing behind unread sorts until their timeout. Reserving 32 MiB as each listing begins would give half the budget to six that need almost none.
+
+**Script.** Two of five kinds broke before, and none after. The arms with groups and with a far join held before too, as the sorts had left them enough. Full shards were shown only in simulation. The tests were seen to fail with the fix switched off.
+
+**Cost.** Queries can hold a sixteenth of the heap more.
+
+**Left.** Listings that have begun and then all need large sorts could wait for each other for ever. So if they would need over 307 MiB together, the last to ask still breaks.
