@@ -1,6 +1,5 @@
 package org.seqshard.query.sql;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.rel.RelNode;
 import org.seqshard.common.SeqshardException;
@@ -36,20 +35,16 @@ record Plan(
     Statement statement = Frontend.analyze(shape, Metadata::new, checkpoint);
     var slots = new Slots(statement.operators().getCluster(), shape.values().size());
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
-    var rewriter = new Rewriter(slots, pushdown);
-    List<Rewriter.Rewritten> parts = new ArrayList<>();
-    parts.add(rewriter.rewrite(Rewriter.prepare(statement.operators())));
-    while (parts.size() <= slots.feeds().size()) {
-      parts.add(rewriter.rewrite(slots.feeds().get(parts.size() - 1)));
-    }
+    Rewriter.Rewritten rewritten = new Rewriter(slots, pushdown).rewrite(statement.operators());
+    List<RelNode> parts = rewritten.parts();
     RefuseUnpushed.checkSharedSearches(
-        parts.stream().flatMap(part -> scansOf(part.operators()).stream()).toList());
-    RelNode main = parts.getFirst().operators();
-    List<RelNode> feeds = parts.stream().skip(1).map(Rewriter.Rewritten::operators).toList();
+        parts.stream().flatMap(part -> scansOf(part).stream()).toList());
+    RelNode main = parts.getFirst();
+    List<RelNode> feeds = parts.subList(1, parts.size());
     return new Plan(
         statement.explain() ? Explanation.HEADINGS : statement.headings(),
         checks,
-        parts.stream().flatMap(part -> part.checks().stream()).distinct().toList(),
+        rewritten.checks(),
         feeds.stream().map(Compiler::compile).toList(),
         scansOf(main),
         statement.explain()

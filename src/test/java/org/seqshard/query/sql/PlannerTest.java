@@ -1,6 +1,7 @@
 package org.seqshard.query.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -70,6 +71,60 @@ class PlannerTest {
             + " "
             + scan.getMeasuresList());
     assertEquals(0, engine.rowByRowCalls);
+  }
+
+  /** The last one fails for S3, which has no peaks. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "substr(a.sample, 2)::int / 2 = 0",
+        "a.sample || '.' IN ('S0.', 'S1.')",
+        "lower(a.sample) LIKE '%0' OR replace(a.sample, 'S', '') = '1'",
+        "(a.sample || '.' = 'S0.' AND b.sample || '.' = 'S1.') OR (a.sample || '.' = 'S1.' AND b.sample || '.' = 'S1.') OR (a.sample || '.' = 'S0.' AND b.sample || '.' = 'S0.')",
+        "6 / (right(a.sample, 1)::int - 3) BETWEEN -3 AND -2"
+      })
+  void conditionOnTheSampleNarrowsBothSidesOfAJoin(String condition) {
+    String query =
+        "SELECT count(*) FROM regions a JOIN regions b ON a.sample = b.sample"
+            + " WHERE a.track = 'peak' AND b.track = 'peak' AND (%s)".formatted(condition);
+
+    assertEquals(
+        Answers.lines(Answers.UNPUSHED, query, REFERENCE),
+        Answers.lines(Answers.PUSHED, query, engine));
+    for (Scan scan : engine.scans) {
+      for (String other : List.of("S2", "S4")) {
+        assertFalse(
+            Dataset.toIds(scan.getSamples()).get(engine.dataset().sample(other).getId()), other);
+      }
+    }
+  }
+
+  @Test
+  void conditionThatFailsForASampleWithRowsIsAnError() {
+    assertEquals(
+        ErrorCode.BAD_QUERY,
+        failure(
+            Answers.PUSHED,
+            "SELECT count(*) FROM regions WHERE track = 'gene' AND 6 / (right(sample, 1)::int - 3) > 9"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH t AS (SELECT *, row_number() OVER (ORDER BY chrom_start) AS i FROM %s) SELECT count(*) FROM t WHERE i = (SELECT max(i) FROM t)",
+        "WITH t AS (SELECT *, row_number() OVER (ORDER BY locus) AS i FROM %s) SELECT count(DISTINCT locus) > 0 FROM t WHERE sample IN (SELECT sample FROM t) AND chrom_start < 99",
+        "WITH t AS (SELECT * FROM %s LIMIT 9999) SELECT max(chrom_end) FROM t WHERE sample IN (SELECT sample FROM t WHERE strand = '+')",
+        "WITH t AS (SELECT * FROM %s LIMIT 9999), u AS (SELECT * FROM t LIMIT 9999) SELECT (SELECT max(strand) FROM t), (SELECT min(chrom) FROM u), max(chrom_end) FROM u"
+      })
+  void tableThatIsReadTwiceHoldsOnlyTheColumnsThatAreRead(String with) {
+    String query = with.formatted(MANY_ROWS);
+
+    assertEquals(
+        Answers.lines(Answers.UNPUSHED, query, REFERENCE),
+        Answers.lines(Answers.PUSHED, query, engine));
+    for (Scan scan : engine.scans) {
+      assertTrue(scan.getOutputsCount() <= 4, scan.getOutputsList().toString());
+    }
   }
 
   @Test

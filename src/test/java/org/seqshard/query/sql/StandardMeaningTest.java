@@ -133,6 +133,57 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  /** All that follows the comma is joined anew for each row before it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample, tag, x FROM samples s, UNNEST(s.tags) t(tag) RIGHT JOIN (VALUES 'it''s') v(x) ON x = tag => A it's it's; B null it's
+          SELECT sample, tag, x FROM samples, UNNEST(tags) t(tag) FULL JOIN (VALUES 'z') v(x) ON x = tag => A it's null; A lung null; A null z; B lung null; B null z
+          SELECT sample FROM samples s, UNNEST(s.tags) t(tag) NATURAL JOIN (VALUES 'it''s') v(tag) => A
+          SELECT k, n, x FROM (VALUES 1, 20) a(k), LATERAL (SELECT count(*) AS n FROM regions WHERE chrom_start < k) c RIGHT JOIN (VALUES 2, 3) v(x) ON n = x => 1 2 2; 1 null 3; 20 3 3; 20 null 2
+          SELECT k, tag FROM (VALUES 1, 2) a(k), samples s CROSS JOIN UNNEST(s.tags) t(tag) RIGHT JOIN (VALUES 'B', 'Z') v(x) ON sample = x => 1 lung; 1 null; 2 lung; 2 null
+          SELECT sample, tag, x, y FROM samples s, UNNEST(s.tags) t(tag) RIGHT JOIN (VALUES 'z') v(x) ON x = tag FULL JOIN (VALUES 'y') w(y) ON x = y => A null null y; A null z null; B null null y; B null z null
+          SELECT sample, x FROM samples s, (VALUES 1) a(k) RIGHT JOIN (VALUES 'A', 'Z') v(x) ON s.sample = x => A A; null Z
+          SELECT sample, tag FROM samples s, UNNEST(s.tags) t(tag) RIGHT JOIN (VALUES 'B', 'Z') v(sample) USING (sample) => B lung; Z null
+          SELECT tag, x FROM samples s, UNNEST(s.tags) t(tag) RIGHT JOIN (VALUES 'b', 'z') v(x) ON lower(sample) = x => lung b; null z
+          """)
+  void commaHidesNoTable(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** The search is exact, and no LIMIT is a test of its mismatches. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT (SELECT locus FROM matches m WHERE m.sample = s.sample AND motif = 'ACGTA' ORDER BY mismatches LIMIT 1) FROM samples s => c:13-17; null
+          SELECT coalesce((SELECT mismatches FROM matches m WHERE m.sample = s.sample AND motif = 'ACGTA' LIMIT 1), -1) FROM samples s => -1; 0
+          SELECT s.sample, b.strand FROM samples s, LATERAL (SELECT * FROM matches m WHERE m.sample = s.sample AND motif = 'GAATTC' ORDER BY mismatches, strand LIMIT 1 OFFSET 1) b => A -
+          SELECT strand FROM matches WHERE motif = 'GAATTC' QUALIFY row_number() OVER (PARTITION BY sample ORDER BY mismatches, strand) = 1 => +
+          """)
+  void subQueryTakesTheBestHit(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT name FROM regions QUALIFY rank() OVER (ORDER BY chrom_end) IN (2, 4) => g2; g3
+          SELECT sample, lag(sample) OVER (ORDER BY sample) NOT IN ('x', 'y') FROM samples => A null; B true
+          SELECT sum(CASE WHEN name IN ('g1', 'g3') THEN 1 END) OVER () IN (2, 5) FROM regions WHERE sample = 'A' => true; true; true
+          """)
+  void windowIsSoughtInAList(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
   /** NaN is above Infinity, and equals itself. */
   @ParameterizedTest
   @CsvSource(

@@ -35,6 +35,7 @@ import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.ColumnType;
+import org.seqshard.query.sql.scan.AfterCommaRel;
 import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.ScanRel;
@@ -141,6 +143,17 @@ final class Converter extends SqlToRelConverter {
       place = places.computeIfAbsent(table.getParserPosition(), _ -> places.size());
     }
     super.convertFrom(select, from, names);
+    if (from instanceof SqlJoin join && join.getJoinType().generatesNullsOnLeft()) {
+      markIfAfterComma(select, join);
+    }
+  }
+
+  private void markIfAfterComma(Blackboard select, SqlJoin join) {
+    SqlNode before = Precedence.beforeComma(join);
+    if (before != null) {
+      int columns = Objects.requireNonNull(validator).getValidatedNodeType(before).getFieldCount();
+      select.setRoot(new AfterCommaRel(Objects.requireNonNull(select.root), columns), false);
+    }
   }
 
   @Override

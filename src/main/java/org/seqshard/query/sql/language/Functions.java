@@ -108,6 +108,9 @@ public final class Functions {
   /** True of a count of 0 or 1, and an error for more: the rows of a scalar subquery. */
   public static final SqlFunction AT_MOST_ONE = strict("$at_most_one", BOOLEAN, "I", "");
 
+  /** Whether a condition is true, or null if working it out fails. */
+  public static final SqlFunction TRY = nullable("$try", BOOLEAN, "", "");
+
   /** A cast that can fail, and how the query names its value; empty to give null instead. */
   public static final SqlFunction CHECKED_CAST = nullable("$cast", TEXT, "", "");
 

@@ -3,15 +3,22 @@ package org.seqshard.query.sql.language;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.calcite.linq4j.Ord;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +43,55 @@ final class Precedence extends SqlShuttle {
     SqlNode visited = super.visit(call);
     return visited instanceof SqlJoin join
             && (join.isNatural() || join.getJoinType().generatesNullsOnLeft())
+            && !hasLateral(join)
+            && !namesTableBeforeComma(join)
         ? afterLastComma(join)
         : visited;
+  }
+
+  /** The tables before the last comma that the join's left side has; null if there is none. */
+  static @Nullable SqlNode beforeComma(SqlJoin join) {
+    if (join.getJoinType() == JoinType.COMMA) {
+      return join.getLeft();
+    }
+    return join.getLeft() instanceof SqlJoin left ? beforeComma(left) : null;
+  }
+
+  /**
+   * Whether a table since the last comma may read others. Calcite lets it only where the joins run
+   * from left to right, so {@link Converter} marks the join instead.
+   */
+  private static boolean hasLateral(SqlJoin join) {
+    return SqlUtil.stripAs(join.getRight()).isA(Set.of(SqlKind.UNNEST, SqlKind.LATERAL))
+        || (join.getJoinType() != JoinType.COMMA
+            && join.getLeft() instanceof SqlJoin left
+            && hasLateral(left));
+  }
+
+  /** SQL has no such ON. It can only mean that the comma's tables are joined first. */
+  private static boolean namesTableBeforeComma(SqlJoin join) {
+    Set<String> hidden = tableNames(beforeComma(join)).collect(Collectors.toSet());
+    SqlNode tables = join;
+    while (tables instanceof SqlJoin part && part.getJoinType() != JoinType.COMMA) {
+      if (Trees.own(part.getCondition())
+          .anyMatch(
+              node ->
+                  node instanceof SqlIdentifier column
+                      && column.names.size() > 1
+                      && hidden.contains(column.names.getFirst()))) {
+        return true;
+      }
+      tables = part.getLeft();
+    }
+    return false;
+  }
+
+  private static Stream<String> tableNames(@Nullable SqlNode tables) {
+    return switch (tables) {
+      case null -> Stream.empty();
+      case SqlJoin join -> Stream.concat(tableNames(join.getLeft()), tableNames(join.getRight()));
+      default -> Stream.ofNullable(SqlValidatorUtil.alias(tables));
+    };
   }
 
   /** Other joins give the same rows wherever the comma binds. */

@@ -341,6 +341,18 @@ final class Validator extends SqlValidatorImpl {
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
     super.validateJoin(join, scope);
     for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
+      SqlNode before = Precedence.beforeComma(join);
+      if (join.isNatural()
+          && before != null
+          && Objects.requireNonNull(getNamespace(before))
+              .getRowType()
+              .getFieldNames()
+              .contains(name)) {
+        throw new Mistake(
+            join,
+            "A table before the comma also has the column \"%s\". Write ON in place of NATURAL."
+                .formatted(name));
+      }
       checkComparable(
           join,
           Stream.of(join.getLeft(), join.getRight())

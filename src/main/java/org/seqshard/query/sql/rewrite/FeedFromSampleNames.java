@@ -1,11 +1,16 @@
 package org.seqshard.query.sql.rewrite;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.SmallTable;
 import org.seqshard.query.sql.scan.SmallTableRel;
@@ -13,7 +18,6 @@ import org.seqshard.wire.Field;
 
 /**
  * Decides any other condition on the sample alone, such as LIKE, once a sample and not once a row.
- * It is then tried on samples that have no such rows, so it must be {@link Harmless}.
  */
 record FeedFromSampleNames(Slots slots) implements Rewrite {
   @Override
@@ -22,27 +26,66 @@ record FeedFromSampleNames(Slots slots) implements Rewrite {
     if (view == null) {
       return operator;
     }
-    List<RexNode> conjuncts =
-        view.conjuncts().stream().map(conjunct -> fed(view, conjunct)).toList();
+    List<RexNode> conjuncts = new ArrayList<>();
+    List<RexNode> fallible = new ArrayList<>();
+    for (RexNode conjunct : view.conjuncts()) {
+      if (!needsFeed(view, conjunct)) {
+        conjuncts.add(conjunct);
+      } else if (Harmless.on(view.scan(), conjunct)) {
+        conjuncts.add(fed(view, conjunct));
+      } else {
+        fallible.add(conjunct);
+      }
+    }
+    if (!fallible.isEmpty()) {
+      conjuncts.addAll(
+          fedWithCare(view, RexUtil.composeConjunction(Rels.rex(operator), fallible), conjuncts));
+    }
     return new ScanView(view.scan(), conjuncts, view.projects()).toOperators();
   }
 
-  private RexNode fed(ScanView view, RexNode conjunct) {
+  private boolean needsFeed(ScanView view, RexNode conjunct) {
     List<Integer> read = RelOptUtil.InputFinder.bits(conjunct).asList();
     if (read.size() != 1
         || !view.spec().columns().get(read.getFirst()).is(Field.SAMPLE)
-        || RexUtil.containsCorrelation(conjunct)
-        || !Harmless.on(view.scan(), conjunct)) {
-      return conjunct;
+        || RexUtil.containsCorrelation(conjunct)) {
+      return false;
     }
     var reader = new ConditionReader(view, slots);
     var _ = reader.read(conjunct, true);
-    if (reader.exact()) {
-      return conjunct;
+    return !reader.exact();
+  }
+
+  /**
+   * The condition may fail for a sample that has no rows here, which is no error. So a feed of its
+   * own tries it on the rows of the samples for which it fails. Mostly those are none.
+   */
+  private List<RexNode> fedWithCare(ScanView view, RexNode condition, List<RexNode> others) {
+    RexBuilder rex = Rels.rex(view.scan());
+    RexNode candidates = fed(view, Harmless.copy(view.scan(), condition));
+    if (others.stream().anyMatch(RexUtil::containsCorrelation)) {
+      return List.of(candidates, condition);
     }
+    RexNode fails =
+        rex.makeCall(SqlStdOperatorTable.IS_NULL, rex.makeCall(Functions.TRY, condition));
+    RexNode sample = sampleOf(view, condition);
+    RelNode rows = Rels.filter(view.scan(), Rels.concat(others, List.of(fed(view, fails))));
+    RexNode ifRejected =
+        rex.makeCall(
+            SqlStdOperatorTable.CASE, condition, rex.makeNullLiteral(sample.getType()), sample);
+    RexNode rejected = slots.in(sample, Rels.project(rows, List.of(ifRejected)));
+    return List.of(candidates, rex.makeCall(SqlStdOperatorTable.NOT, rejected));
+  }
+
+  private RexNode fed(ScanView view, RexNode condition) {
+    RexInputRef sample = sampleOf(view, condition);
     RelNode samples = new SmallTableRel(view.scan().getCluster(), SmallTable.SAMPLES);
     RelNode names = Rels.project(samples, Rels.columns(samples).subList(0, 1));
-    RelNode chosen = Rels.filter(names, List.of(RexUtil.shift(conjunct, -read.getFirst())));
-    return slots.in(Rels.columns(view.scan()).get(read.getFirst()), chosen);
+    RelNode chosen = Rels.filter(names, List.of(RexUtil.shift(condition, -sample.getIndex())));
+    return slots.in(sample, chosen);
+  }
+
+  private static RexInputRef sampleOf(ScanView view, RexNode condition) {
+    return RexInputRef.of(RelOptUtil.InputFinder.bits(condition).nth(0), view.scan().getRowType());
   }
 }

@@ -32,6 +32,7 @@ public final class Guarded {
 
   public static boolean is(RexNode expression) {
     return expression instanceof RexCall call
+        && !call.getOperator().equals(Functions.TRY)
         && (failsItself(call) || call.getOperands().stream().anyMatch(Guarded::is));
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
@@ -55,6 +56,10 @@ final class Harmless {
           SqlLibraryOperators.SPLIT_PART,
           SqlLibraryOperators.STARTS_WITH);
 
+  /** A PAM belongs to its own search, and letters are fetched before the condition is tried. */
+  private static final Set<SqlOperator> NEVER_TRIED =
+      Set.of(Functions.PAM3, Functions.PAM5, Functions.SEQUENCE_AT);
+
   private Harmless() {}
 
   /** The expression reads the columns of the rows. */
@@ -62,8 +67,20 @@ final class Harmless {
     if (!(expression instanceof RexCall call)) {
       return true;
     }
-    return cannotFail(rows, call)
-        && call.getOperands().stream().allMatch(operand -> on(rows, operand));
+    return call.getOperator().equals(Functions.TRY)
+        || (cannotFail(rows, call)
+            && call.getOperands().stream().allMatch(operand -> on(rows, operand)));
+  }
+
+  /** A harmless condition that keeps all rows for which this one is true, or fails. */
+  static RexNode copy(RelNode rows, RexNode condition) {
+    if (on(rows, condition)) {
+      return condition;
+    }
+    RexBuilder rex = Rels.rex(rows);
+    return NEVER_TRIED.stream().anyMatch(part -> RexUtil.findOperatorCall(part, condition) != null)
+        ? rex.makeLiteral(true)
+        : rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.TRY, condition));
   }
 
   private static boolean cannotFail(RelNode rows, RexCall call) {

@@ -69,7 +69,6 @@ record ImplyFromOr() implements Rewrite {
         || !ImmutableBitSet.range(firstColumn, firstColumn + Rels.width(side)).contains(read)) {
       return rex.makeLiteral(true);
     }
-    RexNode own = RexUtil.shift(condition, -firstColumn);
-    return Harmless.on(side, own) ? own : rex.makeLiteral(true);
+    return Harmless.copy(side, RexUtil.shift(condition, -firstColumn));
   }
 }

@@ -1,6 +1,7 @@
 package org.seqshard.query.sql.rewrite;
 
 import com.google.common.collect.ImmutableList;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.plan.RelOptUtil;
@@ -40,7 +41,7 @@ public final class Metadata extends RelMetadataQuery {
         : super.getMaxRowCount(vertex);
   }
 
-  /** A join's keys carry a condition to its other side only if it is {@link Harmless} there. */
+  /** A join's keys carry only a {@link Harmless} copy of a condition to its other side. */
   @Override
   public RelOptPredicateList getPulledUpPredicates(RelNode vertex) {
     RelNode operator = vertex.stripped();
@@ -85,11 +86,20 @@ public final class Metadata extends RelMetadataQuery {
         .toList();
   }
 
-  private static List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
+  private List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
     // They come with the types of the other side's columns, which may not allow NULL.
-    return RexUtil.fixUp(
-        Rels.rex(side),
-        conditions.stream().filter(condition -> Harmless.on(side, condition)).toList(),
-        RelOptUtil.getFieldTypeList(side.getRowType()));
+    List<RexNode> copies =
+        new ArrayList<>(
+            RexUtil.fixUp(
+                Rels.rex(side), conditions, RelOptUtil.getFieldTypeList(side.getRowType())));
+    copies.replaceAll(condition -> Harmless.copy(side, condition));
+    copies.removeIf(RexNode::isAlwaysTrue);
+    if (!copies.isEmpty()) {
+      // Calcite does not see that a condition implies its copy, and would add it again and again.
+      for (RexNode known : getPulledUpPredicates(side).pulledUpPredicates) {
+        copies.removeIf(Harmless.copy(side, known)::equals);
+      }
+    }
+    return copies;
   }
 }

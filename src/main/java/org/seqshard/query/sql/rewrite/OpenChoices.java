@@ -46,7 +46,7 @@ final class OpenChoices {
     };
   }
 
-  private static boolean chooses(RexOver over) {
+  static boolean chooses(RexOver over) {
     RexWindow window = over.getWindow();
     boolean whole = window.getLowerBound().isUnbounded() && window.getUpperBound().isUnbounded();
     return over.isA(BY_PLACE)

@@ -32,7 +32,6 @@ final class ReadOnce {
 
   /** Of a query as it was converted. */
   static RelNode whereNeeded(RelNode query) {
-
     Set<Integer> choosing = new HashSet<>();
     Rewrite survey =
         operator -> {

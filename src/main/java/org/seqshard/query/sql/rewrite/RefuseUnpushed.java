@@ -1,6 +1,5 @@
 package org.seqshard.query.sql.rewrite;
 
-import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -83,8 +82,7 @@ public final class RefuseUnpushed implements Rewrite {
       case Aggregate groups when value.column() >= groups.getGroupCount() -> {
         AggregateCall call = groups.getAggCallList().get(value.column() - groups.getGroupCount());
         if (call.getAggregation().getKind() != SqlKind.COUNT || call.isDistinct()) {
-          Iterables.concat(call.getArgList(), call.getCollation().getKeys())
-              .forEach(column -> requireBound(Lineage.ofInputs(groups, column)));
+          call.getArgList().forEach(column -> requireBound(Lineage.ofInputs(groups, column)));
         }
       }
       default -> value.sources().forEach(this::requireBound);
@@ -95,7 +93,8 @@ public final class RefuseUnpushed implements Rewrite {
     if (value instanceof RexInputRef column) {
       requireBound(Lineage.ofInputs(operator, column.getIndex()));
     }
-    if (value instanceof RexOver over) {
+    // A rank tells whether its keys differ. A row's number, like a LIMIT, only picks among rows.
+    if (value instanceof RexOver over && !OpenChoices.chooses(over)) {
       over.getWindow().orderKeys.forEach(key -> requireBound(operator, key.left));
     }
     if (value instanceof RexCall call && !call.isA(SqlKind.COUNT)) {

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.rewrite;
 
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import org.apache.calcite.plan.RelOptCostImpl;
@@ -55,19 +56,31 @@ public record Rewriter(Slots slots, boolean pushdown) {
               .withFunctionsToReduce(EnumSet.of(SqlKind.AVG))
               .toRule());
 
-  /** A query's operators, and the checks of the loci that it compares. */
-  public record Rewritten(RelNode operators, List<LocusCheck> checks) {}
+  /**
+   * A query's operators and then those of its feeds, and the checks of the loci that they compare.
+   */
+  public record Rewritten(List<RelNode> parts, List<LocusCheck> checks) {}
 
   /** The rewrites that must see a query whole, before feeds are taken out of it. */
-  public static RelNode prepare(RelNode query) {
-    return DropUnseenSorts.in(ReadOnce.whereNeeded(new GuardByFilter().everywhere(query)));
+  private static RelNode prepare(RelNode query) {
+    return DropUnseenSorts.in(
+        ReadOnce.whereNeeded(everywhere(query, new JoinAfterComma(), new GuardByFilter())));
   }
 
   public Rewritten rewrite(RelNode query) {
-    RelNode filtered = withFilteredScans(query);
-    // Both modes must refuse the same queries, and only one gives scans their samples.
-    RelNode checked = pushdown ? filtered : new Rewriter(slots, true).withFilteredScans(query);
-    return new Rewritten(withWiderScans(filtered), LocusCheck.findIn(checked));
+    List<RelNode> parts = new ArrayList<>();
+    List<LocusCheck> checks = new ArrayList<>();
+    while (parts.size() <= slots.feeds().size()) {
+      RelNode part = parts.isEmpty() ? prepare(query) : slots.feeds().get(parts.size() - 1);
+      RelNode filtered = withFilteredScans(part);
+      // Both modes must refuse the same queries, and only one gives scans their samples.
+      RelNode checked = pushdown ? filtered : new Rewriter(slots, true).withFilteredScans(part);
+      parts.add(withWiderScans(filtered));
+      checks.addAll(LocusCheck.findIn(checked));
+    }
+    return new Rewritten(
+        PushProjection.in(parts).stream().map(this::withFewerRows).toList(),
+        checks.stream().distinct().toList());
   }
 
   private RelNode withFilteredScans(RelNode query) {
@@ -107,11 +120,11 @@ public record Rewriter(Slots slots, boolean pushdown) {
               new PushNearest(slots),
               new PushAggregate());
     }
-    plan = everywhere(plan, new KeyLocusJoin());
-    plan = new PushProjection(plan).trim(plan);
-    if (pushdown) {
-      plan = everywhere(plan, new DropRepeats(), new PushCounts());
-    }
+    return everywhere(plan, new KeyLocusJoin());
+  }
+
+  private RelNode withFewerRows(RelNode trimmed) {
+    RelNode plan = pushdown ? everywhere(trimmed, new DropRepeats(), new PushCounts()) : trimmed;
     return everywhere(plan, new HoldSmallerSide());
   }
 

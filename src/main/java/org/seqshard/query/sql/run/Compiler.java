@@ -59,7 +59,9 @@ public final class Compiler {
   static EnumerableRel toEnumerable(RelNode operators) {
     RelNode plan =
         Rewriter.apply(
-            new LowerNtile().everywhere(new LowerAggregates().everywhere(operators)),
+            new LowerNtile()
+                .everywhere(
+                    new LowerAggregates().everywhere(LowerCalls.withSlotNumbers(operators))),
             List.of(CoreRules.AGGREGATE_EXPAND_DISTINCT_AGGREGATES));
     plan =
         Rewriter.apply(
@@ -94,8 +96,8 @@ public final class Compiler {
               inputs.getFirst(), new SequenceFetch(operator.getRowType().getFieldCount()));
       case OnceRel once ->
           StepRel.after(
-              keeping("A WITH table or subquery that is read twice", inputs.getFirst()),
-              new StoredRows(once.number()));
+              passing(inputs.getFirst()),
+              new StoredRows(once.number(), once.getRowType().getFieldCount()));
       case Sort sort -> sort(sort, inputs.getFirst());
       // With no keys this is a nested loop that reads its right input once, which Calcite's is not.
       case Join join ->

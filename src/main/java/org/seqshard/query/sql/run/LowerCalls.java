@@ -37,6 +37,8 @@ final class LowerCalls implements Rewrite {
           "contig",
           Functions.AT_MOST_ONE,
           "atMostOne",
+          Functions.IN_SET,
+          "in",
           Functions.HELD_TRACK,
           "heldTrack",
           Functions.REVCOMP,
@@ -65,6 +67,30 @@ final class LowerCalls implements Rewrite {
       return project.copy(project.getTraitSet(), project.getInput(), columns, project.getRowType());
     }
     return lowered;
+  }
+
+  /**
+   * Gives each IN list the number of its slot. Calcite moves a slot itself out of a call on a
+   * window, and would read the set as one value.
+   */
+  static RelNode withSlotNumbers(RelNode plan) {
+    RexBuilder rex = plan.getCluster().getRexBuilder();
+    return Rewrite.inAllOf(
+        plan,
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall original) {
+            RexCall call = (RexCall) super.visitCall(original);
+            if (!call.getOperator().equals(Functions.IN_SET)) {
+              return call;
+            }
+            int slot = ((RexDynamicParam) call.getOperands().getLast()).getIndex();
+            return call.clone(
+                call.getType(),
+                List.of(
+                    call.getOperands().getFirst(), rex.makeExactLiteral(BigDecimal.valueOf(slot))));
+          }
+        });
   }
 
   /** Groups, joins and sorts compare boxed numbers, which tell -0.0 from 0.0. */
@@ -99,9 +125,8 @@ final class LowerCalls implements Rewrite {
                 .toList();
         return RexUtil.composeConjunction(rex, tests);
       }
-      if (operator.equals(Functions.IN_SET)) {
-        return call(
-            type, "in", operands.get(0), integer(((RexDynamicParam) operands.get(1)).getIndex()));
+      if (operator.equals(Functions.TRY)) {
+        return TriedCondition.call(rex, call);
       }
       if (operator.equals(Functions.SEQUENCE_AT)) {
         return call(type, "sequenceAt", LowerSequences.stretch(rex, call));

@@ -40,6 +40,15 @@ record RowFunction(Method method) implements ImplementableFunction {
             .flatMap(functions -> Stream.of(functions.getMethods()))
             .filter(m -> m.getName().equals(name))
             .collect(MoreCollectors.onlyElement());
+    return call(rex, type, name, new RowFunction(method), operands);
+  }
+
+  static RexNode call(
+      RexBuilder rex,
+      RelDataType type,
+      String name,
+      ImplementableFunction function,
+      List<RexNode> operands) {
     var operator =
         new SqlUserDefinedFunction(
             new SqlIdentifier(name, SqlParserPos.ZERO),
@@ -47,7 +56,7 @@ record RowFunction(Method method) implements ImplementableFunction {
             ReturnTypes.explicit(type),
             null,
             null,
-            new RowFunction(method));
+            function);
     return rex.makeCall(type, operator, operands);
   }
 
