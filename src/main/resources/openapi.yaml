@@ -62,6 +62,18 @@ paths:
                   row_count: { type: integer }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/calls:
+    get:
+      summary: Whether any node is at work on the call that had this id in its header Seqshard-Call
+      parameters: [{ name: id, in: query, required: true, schema: { type: string } }]
+      responses:
+        "200":
+          description: Its state
+          content:
+            application/json:
+              schema: { type: object, properties: { open: { type: boolean } } }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/queries:
     get:
       summary: List the running queries; a reader sees only the reader's own

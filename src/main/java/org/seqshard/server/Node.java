@@ -46,6 +46,7 @@ import org.seqshard.server.routes.IngestRoutes;
 import org.seqshard.server.routes.MonitorRoutes;
 import org.seqshard.server.routes.NameRoutes;
 import org.seqshard.server.routes.NodeMeters;
+import org.seqshard.server.routes.OpenCalls;
 import org.seqshard.server.routes.PurgeRoutes;
 import org.seqshard.server.routes.QueryRoute;
 import org.seqshard.server.routes.RunningQueryRoutes;
@@ -121,11 +122,13 @@ public final class Node implements Closeable {
             () -> catalog.current().nodes().size(),
             CarrierThreads::areCrowded,
             System::nanoTime);
+    var calls = new OpenCalls();
     var activities =
         new Activities(
             catalog,
             peers,
             admission,
+            calls,
             () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList(),
             this::problems);
 
@@ -163,6 +166,7 @@ public final class Node implements Closeable {
                 List.of(greeter.route()),
                 ConsoleRoutes.routes())
             .flatMap(List::stream)
+            .map(calls::counting)
             .toList();
     var port =
         new HttpService.Port(

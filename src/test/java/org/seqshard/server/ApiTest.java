@@ -8,13 +8,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,7 @@ import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.CallState;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.server.routes.RunningQueryRoutes.Running;
@@ -225,6 +229,27 @@ class ApiTest {
 
     assertTrue(
         cluster.client().versions().versions().stream().anyMatch(v -> v.pins().contains("paper")));
+  }
+
+  @Test
+  void everyNodeKnowsACallForAsLongAsOneIsAtWorkOnIt() throws IOException {
+    URI node = cluster.url(0);
+    Call question = Call.get("/v1/calls").with("id", "mine");
+    IntPredicate isOpenAt =
+        i -> cluster.client().send(cluster.url(i), question).json(CallState.class).open();
+    try (var socket = new Socket(node.getHost(), node.getPort())) {
+      String head =
+          "POST /v1/changes HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nSeqshard-Call: mine\r\nContent-Length: 9\r\n\r\n".formatted(cluster.client().credentials().token());
+      socket
+          .getOutputStream()
+          .write(
+              head
+                  .getBytes(StandardCharsets.UTF_8));
+
+      assertTrue(Patience.await(Duration.ofMinutes(1), () -> isOpenAt.test(0) && isOpenAt.test(1)));
+    }
+
+    assertTrue(Patience.await(Duration.ofMinutes(1), () -> !isOpenAt.test(0) && !isOpenAt.test(1)));
   }
 
   @Test

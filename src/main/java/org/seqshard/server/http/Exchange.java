@@ -100,6 +100,10 @@ public final class Exchange {
     return query.contains(name) ? Optional.of(query.get(name)) : Optional.empty();
   }
 
+  public Optional<String> header(String name) {
+    return request.headers().value(HeaderNames.create(name));
+  }
+
   /** The method, the path and the other parameters, in an order of their own. */
   public String callWithout(String parameter) {
     return Stream.of(request.query().rawValue().split("&"))

@@ -29,6 +29,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   private final Catalog catalog;
   private final Peers peers;
   private final Admission admission;
+  private final OpenCalls calls;
   private final Supplier<List<String>> tasks;
   private final Supplier<List<String>> problems;
 
@@ -36,20 +37,32 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
       Catalog catalog,
       Peers peers,
       Admission admission,
+      OpenCalls calls,
       Supplier<List<String>> tasks,
       Supplier<List<String>> problems) {
     this.catalog = catalog;
     this.peers = peers;
     this.admission = admission;
+    this.calls = calls;
     this.tasks = tasks;
     this.problems = problems;
   }
 
   /** The reports of the nodes that answer, by name. */
   Map<String, ActivityReport> gather() {
+    return gather(ActivityRequest.getDefaultInstance());
+  }
+
+  private Map<String, ActivityReport> gather(ActivityRequest request) {
     return Calls.poll(
-        catalog.current().nodes().keySet(),
-        (node, reply) -> at(node).report(ActivityRequest.getDefaultInstance(), reply));
+        catalog.current().nodes().keySet(), (node, reply) -> at(node).report(request, reply));
+  }
+
+  /** Behind a load balancer, the call may be at another node than the question. */
+  boolean anyNodeHas(String call) {
+    return calls.has(call)
+        || gather(ActivityRequest.newBuilder().setCall(call).build()).values().stream()
+            .anyMatch(ActivityReport::getHasCall);
   }
 
   void cancel(String node, QueryCancellation request) {
@@ -63,7 +76,12 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
 
   @Override
   public void report(ActivityRequest request, StreamObserver<ActivityReport> reply) {
-    Calls.answer(reply, this::reportNow);
+    Calls.answer(
+        reply,
+        () ->
+            request.hasCall()
+                ? ActivityReport.newBuilder().setHasCall(calls.has(request.getCall())).build()
+                : reportNow());
   }
 
   @Override

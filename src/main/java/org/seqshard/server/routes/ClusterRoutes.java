@@ -11,6 +11,7 @@ import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Suggestion;
+import org.seqshard.common.api.CallState;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
@@ -32,6 +33,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     return List.of(
         Route.get("/v1/status", Access.READER, this::status).evenWithoutQuorum(),
         Route.get("/v1/nodes", Access.READER, this::urls).evenWithoutQuorum(),
+        Route.get("/v1/calls", Access.READER, this::callState).evenWithoutQuorum(),
         Route.get("/v1/drain", Access.ADMIN, this::reportDrain),
         Route.post("/v1/drain", Access.ADMIN, exchange -> drain(exchange, true)),
         Route.delete("/v1/drain", Access.ADMIN, exchange -> drain(exchange, false)));
@@ -41,6 +43,10 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     boolean quorum = hasQuorum(catalog);
     var reports = activities.gather();
     exchange.sendJson(ClusterStatus.of(catalog.current(), reports, quorum));
+  }
+
+  private void callState(Exchange exchange) throws IOException {
+    exchange.sendJson(new CallState(activities.anyNodeHas(exchange.required("id"))));
   }
 
   /** Whether a query could hold a version now. */

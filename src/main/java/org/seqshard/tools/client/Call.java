@@ -64,19 +64,21 @@ public record Call(String method, String target, BodyPublisher body) {
     return body.contentLength() < 0;
   }
 
-  /** How long a sound node may leave this call without a byte. */
+  /** How long a sound node may leave this call without a byte, or a word that it has the call. */
   Duration longestWait() {
     Matcher timeout = TIMEOUT.matcher(target);
-    if (target.startsWith("/hello")) {
+    if (target.startsWith("/hello") || target.startsWith("/v1/calls")) {
       return SilenceWatch.LONGEST;
     }
-    if (target.startsWith("/v1/query") && timeout.find()) {
-      return SilenceWatch.LONGEST.plusSeconds(Long.parseLong(timeout.group(1)));
-    }
-    // Builds, checks and restores take as long as their data does.
-    return method.equals("GET") || target.startsWith("/v1/query")
-        ? SilenceWatch.LONGEST.plusSeconds(USUAL_TIMEOUT_SECONDS)
-        : Duration.ofDays(365);
+    return SilenceWatch.LONGEST.plusSeconds(
+        target.startsWith("/v1/query") && timeout.find()
+            ? Long.parseLong(timeout.group(1))
+            : USUAL_TIMEOUT_SECONDS);
+  }
+
+  /** Builds, uploads, checks, backups and restores take as long as their data does. */
+  boolean mayTakeHours() {
+    return !method.equals("GET") && !target.startsWith("/v1/query");
   }
 
   boolean isPartOfLoad() {

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Gives up on calls to a node that has been paused or cut off. A commit or a query may rightly take
@@ -32,6 +33,18 @@ final class SilenceWatch implements AutoCloseable {
 
   private static final Duration TICK = Duration.ofMillis(500);
 
+  private static final long TICKS_A_QUESTION = LONG.dividedBy(TICK);
+
+  /** One may come while the request, or the reply, is on its way. */
+  private static final int DENIALS_TO_GIVE_UP = 2;
+
+  /** What is known of a call that has been quiet. */
+  enum Sign {
+    ALIVE,
+    GONE,
+    NONE
+  }
+
   private final HttpClient http;
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private final Set<Limit> limits = ConcurrentHashMap.newKeySet();
@@ -43,7 +56,44 @@ final class SilenceWatch implements AutoCloseable {
   private record Wait(
       URI node, AtomicLong silentTicks, Duration silence, boolean writes, Runnable giveUp) {}
 
-  private record Limit(AtomicLong ticks, Duration most, Runnable giveUp) {}
+  private final class Limit {
+    private final AtomicLong ticks = new AtomicLong();
+    private final Duration most;
+    private final Supplier<Sign> question;
+    private final Runnable giveUp;
+    private volatile boolean asking;
+    private int denials;
+
+    Limit(Duration most, Supplier<Sign> question, Runnable giveUp) {
+      this.most = most;
+      this.question = question;
+      this.giveUp = giveUp;
+    }
+
+    void tick() {
+      long passed = ticks.getAndIncrement();
+      if (passed > most.dividedBy(TICK)) {
+        giveUp.run();
+      } else if (passed > 0 && passed % TICKS_A_QUESTION == 0 && !asking) {
+        asking = true;
+        Thread.startVirtualThread(this::ask);
+      }
+    }
+
+    private void ask() {
+      try {
+        Sign sign = question.get();
+        if (sign == Sign.ALIVE) {
+          ticks.set(0);
+          denials = 0;
+        } else if (sign == Sign.GONE && ++denials >= DENIALS_TO_GIVE_UP && limits.contains(this)) {
+          giveUp.run();
+        }
+      } finally {
+        asking = false;
+      }
+    }
+  }
 
   SilenceWatch(HttpClient http) {
     this.http = http;
@@ -62,19 +112,18 @@ final class SilenceWatch implements AutoCloseable {
     return () -> waits.remove(wait);
   }
 
-  /** A firewall may drop one connection and let the health checks through. */
-  Runnable limit(Duration most, Runnable giveUp) {
-    var limit = new Limit(new AtomicLong(), most, giveUp);
+  /**
+   * A firewall may drop one connection and let the health checks through. So the question is asked
+   * now and then, and the time starts again at each sign of life.
+   */
+  Runnable limit(Duration most, Supplier<Sign> question, Runnable giveUp) {
+    var limit = new Limit(most, question, giveUp);
     limits.add(limit);
     return () -> limits.remove(limit);
   }
 
   private void checkSlowNodes() {
-    for (Limit limit : limits) {
-      if (limit.ticks.getAndIncrement() > limit.most.dividedBy(TICK)) {
-        limit.giveUp.run();
-      }
-    }
+    limits.forEach(Limit::tick);
     for (Wait wait : waits) {
       long ticks = wait.silentTicks.getAndIncrement();
       if (ticks > wait.silence.dividedBy(TICK)) {

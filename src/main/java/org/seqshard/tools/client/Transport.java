@@ -15,18 +15,22 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.CallState;
 import org.seqshard.common.api.Ticket;
+import org.seqshard.tools.client.SilenceWatch.Sign;
 
 /** Sends one call to one node, and turns every way of failing into a SeqshardException. */
 final class Transport implements AutoCloseable {
@@ -114,7 +118,7 @@ final class Transport implements AutoCloseable {
     try {
       Answer greeting = send(node, Call.get(challenge.target()), null, patience);
       // A node sends it in one piece, and a false listener could send it for ever.
-      Runnable unlimit = silence.limit(patience, greeting::close);
+      Runnable unlimit = silence.limit(patience, () -> Sign.NONE, greeting::close);
       try {
         return challenge.check(greeting.bytes());
       } finally {
@@ -143,13 +147,30 @@ final class Transport implements AutoCloseable {
   }
 
   private Answer send(URI node, Call call, @Nullable String bearer, Duration patience) {
-    HttpResponse<InputStream> response = awaitHeaders(node, call, bearer, patience);
+    // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
+    // a 100 that is over 5 s late for the reply itself, whose body then never ends.
+    var body = new WatchedBody(call.body());
+    var request =
+        HttpRequest.newBuilder(URI.create(node + call.target())).method(call.method(), body);
+    if (bearer != null) {
+      request.header("Authorization", "Bearer " + bearer);
+    }
+    Supplier<Sign> question;
+    if (call.mayTakeHours()) {
+      String id = UUID.randomUUID().toString();
+      request.header(CallState.ID_HEADER, id);
+      question = () -> body.isMoving() ? Sign.ALIVE : askAbout(node, id);
+    } else {
+      question = () -> Sign.NONE;
+    }
+    HttpResponse<InputStream> response =
+        awaitHeaders(node, call, request.build(), question, patience);
     Runnable giveUp = () -> IOUtils.closeQuietly(response.body());
     var answer =
         new Answer(
             node,
             response,
-            () -> silence.limit(call.longestWait(), giveUp),
+            () -> silence.limit(call.longestWait(), question, giveUp),
             silence.watch(node, SilenceWatch.LONGEST, false, giveUp));
     if (response.statusCode() != 200) {
       throw refusal(node, answer.json(Failure.class));
@@ -157,21 +178,26 @@ final class Transport implements AutoCloseable {
     return answer;
   }
 
+  private Sign askAbout(URI node, String id) {
+    try {
+      Call question = Call.get("/v1/calls").with("id", id);
+      return send(node, question, SilenceWatch.LONG).json(CallState.class).open()
+          ? Sign.ALIVE
+          : Sign.GONE;
+    } catch (SeqshardException e) {
+      // A node of release 0.2.0 cannot tell, and its builds take hours too.
+      return e.code() == ErrorCode.NOT_FOUND ? Sign.ALIVE : Sign.NONE;
+    }
+  }
+
   private HttpResponse<InputStream> awaitHeaders(
-      URI node, Call call, @Nullable String bearer, Duration patience) {
+      URI node, Call call, HttpRequest request, Supplier<Sign> question, Duration patience) {
     if (call.isStreamed()) {
       uploaded = true;
     }
-    // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
-    // a 100 that is over 5 s late for the reply itself, whose body then never ends.
-    var request =
-        HttpRequest.newBuilder(URI.create(node + call.target())).method(call.method(), call.body());
-    if (bearer != null) {
-      request.header("Authorization", "Bearer " + bearer);
-    }
-    var reply = http.sendAsync(request.build(), BodyHandlers.ofInputStream());
+    var reply = http.sendAsync(request, BodyHandlers.ofInputStream());
     Runnable unwatch = silence.watch(node, patience, call.isPartOfLoad(), () -> reply.cancel(true));
-    Runnable unlimit = silence.limit(call.longestWait(), () -> reply.cancel(true));
+    Runnable unlimit = silence.limit(call.longestWait(), question, () -> reply.cancel(true));
     try {
       return reply.get();
     } catch (ExecutionException | CancellationException e) {

@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Outcome;
 
 class ClientTest {
   @Test
@@ -120,9 +120,34 @@ class ClientTest {
   }
 
   @Test
-  @ExpectedToFail("A call that may rightly take hours is not watched by itself, only its node is.")
-  void changeWhoseConnectionIsDroppedInSilenceIsNotAwaitedForDays() {
-    assertTrue(Call.post("/v1/changes").longestWait().toDays() < 1);
+  @Timeout(120)
+  void changeIsSentAgainOnceNoNodeHasItAndNotBefore() throws IOException {
+    HttpServer node = server();
+    var tries = new CopyOnWriteArrayList<URI>();
+    var questions = new AtomicInteger();
+    node.createContext("/health", exchange -> reply(exchange, 200, "{}"));
+    node.createContext("/v1/versions", exchange -> reply(exchange, 200, "{\"index\": 1}"));
+    node.createContext(
+        "/v1/calls",
+        exchange ->
+            reply(exchange, 200, "{\"open\": %b}".formatted(questions.incrementAndGet() == 2)));
+    node.createContext(
+        "/v1/changes",
+        exchange -> {
+          tries.add(exchange.getRequestURI());
+          if (tries.size() > 1) {
+            reply(exchange, 200, "{\"version\": 7, \"changed\": true}");
+          }
+        });
+
+    try (var client = new Client(List.of(url(node)), "token")) {
+      assertEquals(7, client.administer(Call.post("/v1/changes"), Outcome.class).version());
+
+      assertEquals(List.of(tries.getFirst(), tries.getFirst()), tries);
+      assertEquals(4, questions.get());
+    } finally {
+      node.stop(0);
+    }
   }
 
   private static void reply(HttpExchange exchange, int status, String body) throws IOException {
