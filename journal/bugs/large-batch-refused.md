@@ -1,7 +1,7 @@
 # Batches within the stated limits are refused
 
-**State:** partly fixed
-**Test:** expected to fail: `BatchLimitsTest.batchOfAsManySamplesAndTracksAsAllowedPasses`
+**State:** fixed
+**Test:** `BatchLimitsTest.batchOfAsManySamplesAndTracksAsAllowedPasses`, `BatchLimitsTest.batchWhoseListIsLargerThanOtherBodiesLoads`
 
 ## Who found it
 
@@ -17,12 +17,10 @@ A change names every receipt in one body of 16 MiB, and so did the call that dis
 
 ## Fix
 
-Only in part. Such a batch is refused before anything is sent, unless it is near the limit, and receipts are discarded 10,000 at a time.
+A change's body may have 96 MiB, which is the sum of the other limits. A node takes one of over 16 MiB at a time, and builds it itself. Receipts are discarded 10,000 at a time.
+
+What a change describes must fit in a catalog entry, so it is limited to 25 MiB without its receipts. That is more than a whole body could have before. The dry run, the command and the node judge it by one rule, which needs no upload.
 
 ## Tries and wrong guesses
 
-The stated limits add up to about 64 MiB of JSON. Raising the body's limit to that is one line, but a node reads and parses up to 64 waiting changes with no budget, so it would trade a refusal for a crash.
-
-## What is left
-
-Charge a change's body to the memory budget, and then raise its limit, that of the hand-over between nodes, and that of a catalog entry together.
+The first fix refused such batches early, by a guess at a receipt's length. Charging the body to the queries' memory was dropped: it would be held through a build of hours, and a small heap would refuse it only after the uploads.

@@ -1,7 +1,7 @@
 # One change that is too large for the catalog gets the others in its build refused
 
-**State:** partly fixed
-**Test:** `ChangeOrderTest.shortEditOfLongRecordsSharesItsCatalogEntryWithNoOtherChange`; expected to fail: `ChangeOrderTest.retagOfManyLongRecordsFitsInACatalogEntry`
+**State:** fixed
+**Test:** `ChangeOrderTest.trackForManyLongRecordsFitsInACatalogEntryBesideALoad`, `ChangeOrderTest.retagOfManyLongRecordsFitsInACatalogEntry`
 
 ## Who found it
 
@@ -13,16 +13,12 @@ A track was added to 2,200 samples with long attributes, beside a load of one sm
 
 ## Cause
 
-Changes were put together by the size of their requests, but an edit's catalog entry has each sample's whole record.
+Changes were put together by the size of their requests, but an edit's catalog entry had each sample's whole record.
 
 ## Fix
 
-They are put together by the larger of the two, so the large one goes alone.
+An entry names the record that it edits, and carries only what differs. So it is no larger than its request.
 
 ## Tries and wrong guesses
 
-None.
-
-## What is left
-
-The large edit itself is still refused, past 32 MiB of records: about 2,000 samples at the limit of their descriptions, or 9,000 with 3,500 bytes each. An entry should name the record that it edits, and carry only what differs.
+The first fix only sent the large edit on alone, to be refused alone. Its test asked that the two changes do not share an entry. Now they may, so the test asks that both are made, with twice the records, and that the entry fits.

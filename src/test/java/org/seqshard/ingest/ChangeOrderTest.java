@@ -257,8 +257,8 @@ class ChangeOrderTest {
   }
 
   @Test
-  void shortEditOfLongRecordsSharesItsCatalogEntryWithNoOtherChange() {
-    List<String> names = loadWithLongNotes(1100);
+  void trackForManyLongRecordsFitsInACatalogEntryBesideALoad() {
+    List<String> names = loadWithLongNotes(2200);
     String track =
         builder
             .loads
@@ -272,9 +272,7 @@ class ChangeOrderTest {
         names.stream().map(name -> new Change.Sample(name, null, null, null, Map.of("t", track)));
     var changes =
         List.of(new Change(edits.toList(), false, null), cluster.upload(COHORT.samples(2, 3)));
-    var mostTickets = new AtomicInteger();
-    cluster.catalog.beforeSubmit =
-        command -> mostTickets.accumulateAndGet(command.getTicketsCount(), Math::max);
+    AtomicInteger mostBytes = measureCommands();
     var since = Optional.of(cluster.catalog.state().version());
 
     List<CompletableFuture<Outcome>> outcomes;
@@ -290,24 +288,26 @@ class ChangeOrderTest {
     }
 
     outcomes.forEach(outcome -> assertTrue(outcome.join().changed()));
-    assertEquals(1, mostTickets.get());
+    assertTrue(mostBytes.get() <= Seat.MAX_COMMAND_BYTES);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An edit's entry has whole records.",
-      withExceptions = AssertionError.class)
   void retagOfManyLongRecordsFitsInACatalogEntry() {
     var edits =
         loadWithLongNotes(2200).stream()
             .map(name -> new Change.Sample(name, null, List.of("t"), null, null));
-    var mostBytes = new AtomicInteger();
-    cluster.catalog.beforeSubmit =
-        command -> mostBytes.accumulateAndGet(command.build().getSerializedSize(), Math::max);
+    AtomicInteger mostBytes = measureCommands();
 
     cluster.commit(new Change(edits.toList(), false, null));
 
     assertTrue(mostBytes.get() <= Seat.MAX_COMMAND_BYTES);
+  }
+
+  private AtomicInteger measureCommands() {
+    var mostBytes = new AtomicInteger();
+    cluster.catalog.beforeSubmit =
+        command -> mostBytes.accumulateAndGet(command.build().getSerializedSize(), Math::max);
+    return mostBytes;
   }
 
   private List<String> loadWithLongNotes(int samples) {

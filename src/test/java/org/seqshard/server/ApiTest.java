@@ -239,12 +239,9 @@ class ApiTest {
         i -> cluster.client().send(cluster.url(i), question).json(CallState.class).open();
     try (var socket = new Socket(node.getHost(), node.getPort())) {
       String head =
-          "POST /v1/changes HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nSeqshard-Call: mine\r\nContent-Length: 9\r\n\r\n".formatted(cluster.client().credentials().token());
-      socket
-          .getOutputStream()
-          .write(
-              head
-                  .getBytes(StandardCharsets.UTF_8));
+          "POST /v1/changes HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\nSeqshard-Call: mine\r\nContent-Length: 9\r\n\r\n"
+              .formatted(cluster.client().credentials().token());
+      socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
 
       assertTrue(Patience.await(Duration.ofMinutes(1), () -> isOpenAt.test(0) && isOpenAt.test(1)));
     }

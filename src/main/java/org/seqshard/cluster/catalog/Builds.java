@@ -109,9 +109,17 @@ final class Builds {
     RangeChanges.dropSections(draft, commit.getDroppedSectionsList());
     RangeChanges.addFiles(draft, commit.getAdditionsList());
     RangeChanges.create(draft, commit.getNewRangesList());
-    revise(draft, commit.getEndedList(), commit.getStartedList(), millis);
+    revise(
+        draft,
+        commit.getEndedList(),
+        SampleEdits.added(draft, commit.getStartedList(), commit.getEditsList()),
+        millis);
     for (CommitVersion.Records later : commit.getLaterList()) {
-      revise(draft, later.getEndedList(), later.getStartedList(), millis);
+      revise(
+          draft,
+          later.getEndedList(),
+          SampleEdits.added(draft, later.getStartedList(), later.getEditsList()),
+          millis);
     }
     if (commit.getPurge()) {
       SampleMarks.forgetPurged(draft);

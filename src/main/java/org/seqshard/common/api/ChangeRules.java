@@ -1,5 +1,6 @@
 package org.seqshard.common.api;
 
+import com.google.common.collect.Maps;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -9,13 +10,23 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.SampleRecord;
 
 /** What a change must be like whatever is stored. The limits keep the catalog small. */
 public final class ChangeRules {
-  /** The largest body that a node reads into memory, which is any but an upload's. */
+  /** The largest body that a node reads into memory, other than that of a change. */
   public static final int LARGEST_BODY_BYTES = 16 << 20;
+
+  /** All text as six-byte escapes, 48 MiB, and 110,000 receipts of up to 400 characters, 42. */
+  public static final int LARGEST_CHANGE_BYTES = 96 << 20;
+
+  /**
+   * Of a change without its receipts: 8 Mi characters of three bytes, and their punctuation. With 6
+   * MiB for the records of its files, that fits in a catalog entry of 32.
+   */
+  private static final int MOST_TEXT_BYTES = 25 << 20;
 
   private static final int MOST_SAMPLES = 10_000;
   private static final int MOST_TRACKS = 100_000;
@@ -41,6 +52,21 @@ public final class ChangeRules {
     change.remove().forEach(name -> checkSampleName(name, names));
     limit(tracks, MOST_TRACKS, "tracks in one change");
     limit(chars, MOST_DESCRIPTION_CHARS_IN_ALL, "characters of tags and attributes in one change");
+    limit(textBytes(change), MOST_TEXT_BYTES, "bytes of names, tags and attributes in one change");
+  }
+
+  private static int textBytes(Change change) {
+    var bare =
+        change.samples().stream()
+            .map(
+                s ->
+                    new Change.Sample(
+                        s.name(),
+                        null,
+                        s.tags(),
+                        s.attributes(),
+                        Maps.transformValues(s.tracks(), _ -> "")));
+    return Json.write(new Change(bare.toList(), false, change.remove())).length;
   }
 
   /** For what a client has yet to send. */

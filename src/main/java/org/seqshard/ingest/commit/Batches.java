@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
-import org.seqshard.common.Json;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
@@ -53,7 +52,7 @@ public final class Batches {
   private boolean building;
 
   /** The outcome is empty if the change turns out to need no build on this node. */
-  record Waiting(Coordinator owner, int bytes, CompletableFuture<Optional<Outcome>> outcome) {}
+  record Waiting(Coordinator owner, CompletableFuture<Optional<Outcome>> outcome) {}
 
   public Batches(Catalog catalog, NodeCalls calls, BuildTurns turns, BuildRunner builds) {
     this.catalog = catalog;
@@ -70,12 +69,8 @@ public final class Batches {
     return calls;
   }
 
-  Optional<Outcome> build(Coordinator owner, Revision revision) {
-    // An edit is short, but its catalog entry has each sample's whole record.
-    int bytes =
-        Math.max(
-            Json.write(owner.change()).length, revision.toCommit().build().getSerializedSize());
-    var own = new Waiting(owner, bytes, new CompletableFuture<>());
+  Optional<Outcome> build(Coordinator owner) {
+    var own = new Waiting(owner, new CompletableFuture<>());
     enqueue(own);
     try {
       return own.outcome().join();
@@ -169,7 +164,7 @@ public final class Batches {
       boolean apart = Collections.disjoint(names, next.names());
       names.addAll(next.names());
       uploads += next.uploads().size();
-      bytes += waiting.getFirst().bytes();
+      bytes += waiting.getFirst().owner().bytes();
       boolean fits = names.size() <= MOST_SAMPLES && uploads <= MOST_UPLOADS && bytes <= MOST_BYTES;
       if (!taken.isEmpty() && !(apart && fits)) {
         break;

@@ -16,6 +16,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
+import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
@@ -35,6 +36,7 @@ public final class Coordinator {
   private static final int MOST_JITTER_MILLIS = 500;
 
   private final Change change;
+  private final int bytes;
   private final OpenChange open;
   private final Catalog catalog;
   private final Batches batches;
@@ -46,6 +48,7 @@ public final class Coordinator {
   public Coordinator(
       Change change, OpenChange open, Catalog catalog, Batches batches, UploadHolders holders) {
     this.change = change;
+    this.bytes = Json.write(change).length;
     this.open = open;
     this.catalog = catalog;
     this.batches = batches;
@@ -117,7 +120,7 @@ public final class Coordinator {
       state = catalog.current();
       Optional<String> builder = otherBuilder(state);
       Optional<Outcome> outcome =
-          builder.isPresent() ? handOver(builder.get(), state) : batches.build(this, revision);
+          builder.isPresent() ? handOver(builder.get(), state) : batches.build(this);
       if (outcome.isPresent()) {
         return outcome.get();
       }
@@ -130,9 +133,15 @@ public final class Coordinator {
     return catalog.current();
   }
 
-  /** The node to hand the change to, if it is not to be built here. */
+  /**
+   * The node to hand the change to, if it is not to be built here. A very large one shares no
+   * build, and no node has the memory for those of all others.
+   */
   Optional<String> otherBuilder(CatalogState state) {
-    return batches.turns().otherBuilder(state).filter(node -> !silentBuilders.contains(node));
+    return batches
+        .turns()
+        .otherBuilder(state)
+        .filter(node -> !silentBuilders.contains(node) && bytes <= ChangeRules.LARGEST_BODY_BYTES);
   }
 
   private Optional<Outcome> handOver(String builder, CatalogState state) {
@@ -160,6 +169,10 @@ public final class Coordinator {
 
   Change change() {
     return change;
+  }
+
+  int bytes() {
+    return bytes;
   }
 
   ChangeTicket ticket() {

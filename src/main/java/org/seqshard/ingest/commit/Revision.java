@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.SampleEdits;
 import org.seqshard.cluster.catalog.SampleMarks;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -21,6 +22,7 @@ import org.seqshard.ingest.transfer.Receipts;
 import org.seqshard.wire.Addition;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.FileKind;
+import org.seqshard.wire.SampleEdit;
 import org.seqshard.wire.SampleEffect;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.TrackRecord;
@@ -33,6 +35,7 @@ final class Revision {
   private final boolean replace;
   private final int generation;
   private final List<SampleRecord> started = new ArrayList<>();
+  private final List<SampleEdit> edits = new ArrayList<>();
   private final List<Integer> ended = new ArrayList<>();
   private final List<Addition> additions = new ArrayList<>();
   private final Map<String, SampleEffect> effects = new HashMap<>();
@@ -64,7 +67,7 @@ final class Revision {
 
   /** The version that made it so, if the change finds nothing to do. */
   OptionalLong madeIn() {
-    return started.isEmpty() && ended.isEmpty() ? OptionalLong.of(madeIn) : OptionalLong.empty();
+    return altered().isEmpty() ? OptionalLong.of(madeIn) : OptionalLong.empty();
   }
 
   Map<String, SampleEffect> effects() {
@@ -86,13 +89,18 @@ final class Revision {
   }
 
   CommitVersion.Records records() {
-    return CommitVersion.Records.newBuilder().addAllStarted(started).addAllEnded(ended).build();
+    return CommitVersion.Records.newBuilder()
+        .addAllStarted(started)
+        .addAllEdits(edits)
+        .addAllEnded(ended)
+        .build();
   }
 
   CommitVersion.Builder toCommit() {
     return CommitVersion.newBuilder()
         .setParentVersion(state.version())
         .addAllStarted(started)
+        .addAllEdits(edits)
         .addAllEnded(ended);
   }
 
@@ -104,7 +112,10 @@ final class Revision {
       effects.put(sample.name(), SampleEffect.CONFIRMS_CONTENT);
     } else if (old != null && canKeepText(sample, old, genome)) {
       var record = old.toBuilder().clearTags().clearAttributes().clearTracks();
-      start(describe(record, sample, old.getTracksMap()), old, SampleEffect.CONFIRMS_ALL);
+      SampleRecord next = describe(record, sample, old.getTracksMap());
+      if (alters(next, old, SampleEffect.CONFIRMS_ALL)) {
+        started.add(next);
+      }
     } else {
       if (old != null) {
         ended.add(old.getId());
@@ -175,7 +186,10 @@ final class Revision {
     ChangeRules.checkEdit(old, edited);
     boolean onlyTags =
         sample.tracks().isEmpty() && (sample.attributes() == null || sample.attributes().isEmpty());
-    start(edited, old, onlyTags ? SampleEffect.CONFIRMS_TAGS : SampleEffect.CONFIRMS_CONTENT);
+    if (alters(
+        edited, old, onlyTags ? SampleEffect.CONFIRMS_TAGS : SampleEffect.CONFIRMS_CONTENT)) {
+      edits.add(SampleEdits.between(old, edited));
+    }
   }
 
   private SampleRecord describe(
@@ -220,14 +234,14 @@ final class Revision {
         .build();
   }
 
-  private void start(SampleRecord record, SampleRecord old, SampleEffect ifSame) {
-    if (record.equals(old)) {
+  /** Notes the effect, too. */
+  private boolean alters(SampleRecord record, SampleRecord old, SampleEffect ifSame) {
+    boolean same = record.equals(old);
+    if (same) {
       madeIn = Math.max(madeIn, old.getFromVersion());
-      effects.put(old.getName(), ifSame);
-    } else {
-      started.add(record);
-      effects.put(old.getName(), effect(old, record));
     }
+    effects.put(old.getName(), same ? ifSame : effect(old, record));
+    return !same;
   }
 
   private static SampleEffect effect(SampleRecord old, SampleRecord next) {

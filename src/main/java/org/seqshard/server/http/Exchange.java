@@ -48,6 +48,7 @@ public final class Exchange {
   private volatile @Nullable ReplyStream reply;
   private volatile @Nullable Duration timeout;
   private volatile boolean bodyRead;
+  private int mostBodyBytes = LARGEST_BODY_BYTES;
   private boolean mayReadAhead = true;
 
   /** Writes a reply's body. */
@@ -165,10 +166,15 @@ public final class Exchange {
     return new BodyStream(request.content(), limitBytes, () -> bodyRead = true);
   }
 
+  /** Call it before any of the body is read. */
+  public void allowBodyOf(int bytes) {
+    mostBodyBytes = bytes;
+  }
+
   /** The body's first bytes; fewer only if that is all of it. */
   public byte[] startOfBody(int bytes) throws IOException {
     if (body == null) {
-      body = bodyStream(LARGEST_BODY_BYTES);
+      body = bodyStream(mostBodyBytes);
     }
     return body.readNBytes(Math.clamp(bodyBytes().orElse(bytes) + 1, 1, bytes));
   }
@@ -176,7 +182,7 @@ public final class Exchange {
   /** The body, or what {@link #startOfBody} left of it, if the token still holds by then. */
   public byte[] body() throws IOException {
     boolean waits = !bodyRead;
-    byte[] rest = startOfBody(LARGEST_BODY_BYTES + 1);
+    byte[] rest = startOfBody(mostBodyBytes + 1);
     if (waits) {
       authorizeAgain();
     }

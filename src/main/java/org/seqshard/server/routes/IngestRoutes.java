@@ -2,17 +2,21 @@ package org.seqshard.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.Json;
 import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
@@ -32,6 +36,7 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
   private static final int HEAP_BYTES_A_BYTE_OF_ALIASES = 12;
 
   public List<Route> routes() {
+    var largeChange = new Semaphore(1);
     return List.of(
         Route.post("/v1/uploads/genome", Access.ADMIN, this::uploadGenome),
         Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
@@ -41,7 +46,7 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
         Route.get("/v1/uploads/template-piece", Access.ADMIN, this::templatePiece),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
-        Route.post("/v1/changes", Access.ADMIN, this::commit),
+        Route.post("/v1/changes", Access.ADMIN, exchange -> commit(exchange, largeChange)),
         Route.get("/v1/build", Access.READER, this::buildStatus),
         Route.get("/v1/fasta", Access.READER, this::export));
   }
@@ -135,8 +140,28 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
     exchange.sendJson(Map.of());
   }
 
-  private void commit(Exchange exchange) throws IOException {
-    byte[] body = exchange.body();
+  /** The heap has room for one change that is larger than other bodies. */
+  private void commit(Exchange exchange, Semaphore largeChange) throws IOException {
+    exchange.allowBodyOf(ChangeRules.LARGEST_CHANGE_BYTES);
+    byte[] body = exchange.startOfBody(ChangeRules.LARGEST_BODY_BYTES + 1);
+    if (body.length <= ChangeRules.LARGEST_BODY_BYTES) {
+      exchange.authorizeAgain();
+      commit(exchange, body);
+      return;
+    }
+    if (!largeChange.tryAcquire()) {
+      throw new SeqshardException(
+          ErrorCode.OVERLOADED, "This node is busy with another very large change. Try again.");
+    }
+    try {
+      body = Bytes.concat(body, exchange.body());
+      commit(exchange, body);
+    } finally {
+      largeChange.release();
+    }
+  }
+
+  private void commit(Exchange exchange, byte[] body) throws IOException {
     Change change = Json.readRequest(body, Change.class);
     exchange.note(
         "samples",

@@ -20,7 +20,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
-import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
@@ -35,9 +34,6 @@ import org.seqshard.formats.sheet.SampleInput;
 public final class Loader implements AutoCloseable {
   /** Counts only rounds whose lost samples have all been sent again before. */
   private static final int ROUNDS = 10;
-
-  /** With short host names. A check by this refuses no batch that a cluster would take. */
-  private static final int SHORTEST_RECEIPT_CHARS = 160;
 
   private static final int RECEIPTS_A_DISCARD = 10_000;
 
@@ -107,19 +103,13 @@ public final class Loader implements AutoCloseable {
   /** Refuses a batch that no cluster would take, before any of it is sent. */
   static void checkLimits(Stream<SampleFiles> samples) {
     List<SampleFiles> all = samples.toList();
-    String receipt = "r".repeat(SHORTEST_RECEIPT_CHARS);
     var unsent =
         all.stream()
             .map(
                 s ->
                     s.toChange(
-                        new SampleFiles.Sent(
-                            s.fasta() == null ? null : receipt,
-                            Maps.transformValues(s.tracks(), _ -> receipt))));
-    var change = new Change(unsent.toList(), false, null);
-    ChangeRules.check(change);
-    ChangeRules.checkBytes(
-        Json.write(change).length, "in the list of this batch's samples and files");
+                        new SampleFiles.Sent(null, Maps.transformValues(s.tracks(), _ -> ""))));
+    ChangeRules.check(new Change(unsent.toList(), false, null));
     Set<RegionOptions> options = Sets.newIdentityHashSet();
     all.forEach(sample -> sample.tracks().values().forEach(track -> options.add(track.options())));
     options.forEach(one -> ChangeRules.checkBytes(one.encode().length(), "of aliases for a track"));

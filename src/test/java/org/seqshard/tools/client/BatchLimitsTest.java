@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.regions.RegionOptions;
@@ -39,7 +38,7 @@ class BatchLimitsTest {
 
   @Test
   void batchTooLongToDescribeIsRefusedBeforeAnyFileIsRead() {
-    var batch = samples(360, "\u75c5".repeat(16_000), Map.of());
+    var batch = samples(360, "\u0001".repeat(16_000), Map.of());
 
     var refusal =
         assertThrows(SeqshardException.class, () -> DryRun.problems(batch, Progress.SILENT));
@@ -48,16 +47,22 @@ class BatchLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All receipts go in one body of 16 MiB.",
-      withExceptions = SeqshardException.class)
   void batchOfAsManySamplesAndTracksAsAllowedPasses() {
     Map<String, TrackInput> tracks =
         IntStream.range(0, 10)
             .boxed()
             .collect(Collectors.toMap(i -> "track" + i, _ -> track("", RegionOptions.DEFAULT)));
 
-    Loader.checkLimits(samples(10_000, "", tracks).stream().map(SampleFiles::of));
+    Loader.checkLimits(samples(10_000, "\u75c5".repeat(770), tracks).stream().map(SampleFiles::of));
+  }
+
+  @Test
+  void batchWhoseListIsLargerThanOtherBodiesLoads(@TempDir Path folder) throws IOException {
+    try (var cluster = new TestCluster(folder, 1)) {
+      cluster.load(samples(360, "\u75c5".repeat(16_000), Map.of()));
+
+      assertEquals(List.of("360"), cluster.query("SELECT count(*) FROM samples"));
+    }
   }
 
   @ParameterizedTest
