@@ -201,10 +201,20 @@ class CallersTest {
   }
 
   @Test
-  void misspeltParameterOfAQueryIsRefused() {
-    Call call = Client.queryCall("SELECT 1").with("at", 0);
-
-    assertEquals(ErrorCode.BAD_INPUT, refusal(cluster.client(), cluster.url(0), call).code());
+  void misspeltParameterIsRefused() {
+    for (Call call :
+        List.of(
+            Client.queryCall("SELECT 1").with("at", 0),
+            Call.post("/v1/pins").with("name", "paper").with("at", 0),
+            Call.post("/v1/versions/keep").with("count", 10).with("day", 90),
+            Call.post("/v1/purge").with("verify", true),
+            Call.post("/v1/purge").with("end_pins", "ture"),
+            Call.get("/v1/fasta").with("sample", "S").with("version", 1))) {
+      assertEquals(
+          ErrorCode.BAD_INPUT,
+          refusal(cluster.client(), cluster.url(0), call).code(),
+          call.target());
+    }
   }
 
   @Test

@@ -107,12 +107,17 @@ final class BedHeader {
           "the header shows a table that counts from 1, but BED counts from 0. Subtract 1 from"
               + " each start if that is not done, and then give the track the option format=bed.");
     }
-    for (int column = 3; column < Math.min(names.size(), 6); column++) {
-      if (PLACES.getOrDefault(names.get(column), column) != column) {
+    // A strand further on is another feature's, if the rows have their own.
+    boolean stranded =
+        names.indexOf("strand") == 5
+            || firstRows.stream().anyMatch(row -> row.size() > 5 && row.get(5).matches("[-+]"));
+    for (int column = 3; column < names.size(); column++) {
+      boolean matters = column < 6 || (!stranded && names.get(column).equals("strand"));
+      if (matters && PLACES.getOrDefault(names.get(column), column) != column) {
         throw new Refusal(
             ("the header has %s in column %d, but BED goes on with name, score and strand. Put"
                     + " them in that order, or keep the rest as attributes with format=bed%d.")
-                .formatted(Refusal.quote(names.get(column)), column + 1, column));
+                .formatted(Refusal.quote(names.get(column)), column + 1, Math.min(column, 5)));
       }
     }
   }

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
@@ -21,6 +22,8 @@ final class BedRows implements RowParser {
   private static final Pattern OTHER_STRANDS =
       Pattern.compile(
           "(?i)[-+]?1|[fr\u2212\u2013]|plus|minus|fwd|rev|forward|reverse|(anti)?sense");
+  private static final Pattern UNKNOWN_STRAND =
+      Pattern.compile("(?i)0|u|n/?a|nan|null|none|unknown|both");
 
   private final RegionFormat format;
   private final BedLayout layout;
@@ -53,11 +56,7 @@ final class BedRows implements RowParser {
                 : List.of();
     List<String> sixth = rows.stream().map(row -> cell(row, 5)).toList();
     this.stranded =
-        ownColumns == 6
-            && (sixth.contains("+")
-                || sixth.contains("-")
-                || sixth.stream()
-                    .allMatch(cell -> isStrand(cell) || OTHER_STRANDS.matcher(cell).matches()));
+        ownColumns == 6 && (sixth.contains("+") || sixth.contains("-") || holdsOtherStrands(sixth));
     if (header != null
         && rows.stream().allMatch(BedRows::hasValue)
         && rows.stream().anyMatch(row -> Fields.number(row.get(3)) != null)) {
@@ -66,6 +65,16 @@ final class BedRows implements RowParser {
         throw undeclaredGraph();
       }
     }
+  }
+
+  /** Ones and zeros alone are more likely counts. */
+  private static boolean holdsOtherStrands(List<String> column) {
+    Predicate<String> other = OTHER_STRANDS.asMatchPredicate();
+    List<String> rest =
+        column.stream().filter(cell -> !isStrand(cell) && !other.test(cell)).toList();
+    return rest.isEmpty()
+        || (rest.stream().allMatch(UNKNOWN_STRAND.asMatchPredicate())
+            && column.stream().anyMatch(other.and(cell -> !cell.equals("1"))));
   }
 
   private static boolean hasValue(List<String> row) {

@@ -20,7 +20,6 @@ record MotifColumns(int letters, int name) {
   static final Pattern BASES = Pattern.compile("(?i)[ACGTUN]{4,}+");
 
   private static final Predicate<String> MOTIF = named("motif");
-  private static final Predicate<String> SEQUENCE = named("sequence");
   private static final Predicate<String> PAM = named("(.*[ _.-])?pam[ _.-]?(seq(uence)?)?");
   private static final Predicate<String> OF_LETTERS =
       named(
@@ -54,8 +53,12 @@ record MotifColumns(int letters, int name) {
   /** Empty if the first row is no header. */
   static Optional<MotifColumns> of(List<String> header, List<List<String>> rows) {
     List<Integer> named = columns(header, column -> OF_LETTERS.test(header.get(column)));
-    if (named.isEmpty() || header.stream().anyMatch(BASES.asMatchPredicate())) {
+    if (header.stream().anyMatch(BASES.asMatchPredicate())) {
       return Optional.empty();
+    }
+    if (named.isEmpty()) {
+      boolean afterNames = header.size() == 2 && header.getFirst().matches("(?i)name|id");
+      return Optional.of(new MotifColumns(1, 0)).filter(_ -> afterNames);
     }
     named = preferring(named, column -> mostHold(rows, column, MotifColumns::looksLikeLetters));
     named = preferring(named, column -> !PAM.test(header.get(column)));
@@ -94,7 +97,7 @@ record MotifColumns(int letters, int name) {
       return !settled && mostHold(rows, other, MotifColumns::looksLikeLetters);
     }
     return other != name
-        && !MOTIF.or(SEQUENCE).test(own)
+        && !MOTIF.test(own)
         && !holdsGenes(other, title, rows)
         && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell));
   }

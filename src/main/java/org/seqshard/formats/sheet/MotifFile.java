@@ -19,8 +19,10 @@ import org.seqshard.formats.text.Refusal;
 public final class MotifFile {
   private static final Pattern NUMBER_SIGN = Pattern.compile("#\\d++");
 
-  /** So many bases are no name, as GATA and TATA are. */
-  private static final int LONGEST_NAME_OF_BASES = 5;
+  /** More IUPAC letters are no name, as GATA and KRAS are. */
+  private static final int LONGEST_NAME_OF_LETTERS = 5;
+
+  private static final int LONGEST_ABBREVIATION = 3;
 
   /** A motif that was given no name is named by its letters. */
   public record Entry(String name, String letters) {}
@@ -120,9 +122,7 @@ public final class MotifFile {
         throw new Refusal("a list of more than two columns needs a header with name and motif.");
       }
       add(first, cells.get(1));
-      if (first.matches("(?i)[ACGTUN]++")
-          && (spaced || first.length() > LONGEST_NAME_OF_BASES)
-          && !first.equalsIgnoreCase(cells.get(1))) {
+      if (mayBeTheMotif(first, cells.get(1), spaced)) {
         throw new Refusal(
             "%s may be a name or letters to search. Start the list with the header name,motif."
                 .formatted(Refusal.quote(first)));
@@ -136,13 +136,20 @@ public final class MotifFile {
     }
   }
 
+  private static boolean mayBeTheMotif(String name, String letters, boolean spaced) {
+    return LETTERS.matcher(name).matches()
+        && !name.equalsIgnoreCase(letters)
+        && (name.length() > Math.min(LONGEST_NAME_OF_LETTERS, letters.length())
+            || (spaced && name.matches("(?i)[ACGTUN]++")));
+  }
+
   /**
    * Many words are spelled with IUPAC letters. One is not taken for a motif above far longer ones.
    */
   private boolean startsWithAWord() {
     String first = motifs.isEmpty() ? "" : motifs.getFirst().letters();
     return motifs.size() > 1
-        && !first.equals(first.toUpperCase(Locale.ROOT))
+        && (first.length() <= LONGEST_ABBREVIATION || !first.equals(first.toUpperCase(Locale.ROOT)))
         && motifs.stream()
             .skip(1)
             .map(Entry::letters)

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.DiskCheck.Verdict;
 import org.seqshard.wire.FileKind;
@@ -35,6 +36,9 @@ public final class FileStore {
 
   /** How long a damaged file is spared another reading. */
   private static final Duration FLAW_STANDS = Duration.ofSeconds(5);
+
+  private static final int MOST_COLLECTIONS = 8;
+  private static final Duration UNMAPPING_TAKES = Duration.ofMillis(200);
 
   private final Path folder;
   private final @Nullable FolderSync durable;
@@ -300,6 +304,26 @@ public final class FileStore {
   public void unmapDeleted() {
     releases.forEach(Runnable::run);
     MappingBudget.collectGarbage();
+  }
+
+  /**
+   * The same, and waits for it. A concurrent collection passes over young objects, so it can take
+   * several. Gives up on files that somebody goes on reading.
+   */
+  public void awaitUnmapped() {
+    for (int round = 0; round < MOST_COLLECTIONS && mapsDeleted(); round++) {
+      unmapDeleted();
+      var _ = Patience.await(UNMAPPING_TAKES, () -> !mapsDeleted());
+    }
+  }
+
+  private boolean mapsDeleted() {
+    try {
+      return MappingBudget.mapsDeletedUnder(folder.resolve("..").toRealPath());
+    } catch (IOException e) {
+      LOG.debug("This system does not list a process's mappings", e);
+      return true;
+    }
   }
 
   public Path path(String name) {

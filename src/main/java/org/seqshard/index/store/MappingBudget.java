@@ -1,5 +1,7 @@
 package org.seqshard.index.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.nio.file.Files;
@@ -72,6 +74,11 @@ final class MappingBudget {
   private synchronized void giveBack() {
     taken--;
     leastSinceCollection = Math.min(leastSinceCollection, taken);
+  }
+
+  static boolean mapsDeletedUnder(Path folder) throws IOException {
+    String listed = new String(Files.readAllBytes(Path.of("/proc/self/maps")), UTF_8);
+    return listed.lines().anyMatch(map -> map.contains(folder + "/") && map.endsWith("(deleted)"));
   }
 
   /** Nodes run with ExplicitGCInvokesConcurrent, so only this thread waits. */

@@ -57,7 +57,7 @@ public final class Sweeper {
           .forEach(file -> old.remove(file.getName()));
       boolean records = catalog.holdsPurgedRecords();
       if ((old.isEmpty() && !records) || waited >= task.getWaitSeconds()) {
-        store.unmapDeleted();
+        store.awaitUnmapped();
         String[] setAside = store.setAsideFolder().toFile().list();
         int left = old.size() + (setAside == null ? 0 : setAside.length);
         return SweepResult.newBuilder().setOldFiles(left).setOldRecords(records).build();

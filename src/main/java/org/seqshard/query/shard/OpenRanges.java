@@ -29,6 +29,11 @@ final class OpenRanges {
     store.beforeUnmapping(() -> bySet.asMap().values().removeIf(range -> !range.intact()));
   }
 
+  /** See {@link FileStore#beforeUnmapping}. */
+  void beforeUnmapping(Runnable release) {
+    store.beforeUnmapping(release);
+  }
+
   /** The ranges that can be read here. The others are noted in the reply. */
   List<Target> open(List<RangeRead> reads, ShardReply.Builder leftOut) {
     List<Target> targets = new ArrayList<>(reads.size());

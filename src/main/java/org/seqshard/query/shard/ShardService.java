@@ -94,11 +94,9 @@ public final class ShardService extends ShardGrpc.ShardImplBase implements AutoC
   /** From now on, keeps the files that are read most within so much of the system's cache. */
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   public Closeable keepWarm(long cacheBytes) {
-    return Thread.ofPlatform()
-            .daemon()
-            .name("warm-files")
-            .priority(Thread.MIN_PRIORITY)
-            .start(new WarmFiles(cacheBytes, ranges::takeUses))
+    var warm = new WarmFiles(cacheBytes, ranges::takeUses);
+    ranges.beforeUnmapping(warm::forgetDeleted);
+    return Thread.ofPlatform().daemon().name("warm-files").priority(Thread.MIN_PRIORITY).start(warm)
         ::interrupt;
   }
 

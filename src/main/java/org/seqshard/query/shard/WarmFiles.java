@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +49,7 @@ final class WarmFiles implements Runnable {
 
   private final long cacheBytes;
   private final Supplier<List<FileUse>> newUses;
-  private final Map<String, Recent> recent = new HashMap<>();
+  private final Map<String, Recent> recent = new ConcurrentHashMap<>();
   private final Map<String, Long> touchedNanos = new HashMap<>();
   private int round;
   private double room;
@@ -98,6 +99,11 @@ final class WarmFiles implements Runnable {
       // The queries' own mapping would else take a fault for every 16 pages.
       use.load();
     }
+  }
+
+  /** Any thread may call it. */
+  void forgetDeleted() {
+    recent.values().removeIf(kept -> !kept.use.file().untouched());
   }
 
   /** So many bytes did not stay, so others need the memory, and reading them again is waste. */

@@ -69,6 +69,9 @@ final class Dispatcher implements Handler {
             "There is no such call." + Suggestion.didYouMean(name, routes.keySet()));
       }
       exchange.authorizeBy(() -> authorize(route, request, exchange));
+      if (route.access() != Access.ANYONE) {
+        ApiParameters.of(route).ifPresent(exchange::refuseParametersBut);
+      }
       route.handler().handle(exchange);
     } catch (Exception | Error e) {
       failure = Failures.explain(e);

@@ -114,13 +114,15 @@ public final class Exchange {
             joining("&", request.prologue().method().text() + request.path().path() + "?", ""));
   }
 
-  /** Or a misspelt one, such as that of a version, would change the answer in silence. */
-  public void refuseParametersBut(Set<String> known) {
+  /** Or a misspelt one, such as that of a version, would change what the call does in silence. */
+  void refuseParametersBut(Set<String> known) {
     for (String name : request.query().names()) {
       if (!name.isEmpty() && !known.contains(name)) {
         throw badInput(
-            "This call has no parameter \"%s\", only %s."
-                .formatted(abridge(name), String.join(", ", new TreeSet<>(known))));
+            "This call has no parameter \"%s\". It takes %s."
+                .formatted(
+                    abridge(name),
+                    known.isEmpty() ? "none" : String.join(", ", new TreeSet<>(known))));
       }
     }
   }
@@ -134,7 +136,11 @@ public final class Exchange {
   }
 
   public boolean flag(String name) {
-    return parameter(name).filter("true"::equals).isPresent();
+    String text = parameter(name).orElse("false");
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw badInput("%s must be true or false, not \"%s\".".formatted(name, abridge(text)));
+    }
+    return Boolean.parseBoolean(text);
   }
 
   public Optional<Long> number(String name, long least, long most) {

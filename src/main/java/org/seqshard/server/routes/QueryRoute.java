@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -36,8 +35,6 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   private static final long USUAL_TIMEOUT_SECONDS = 600;
   private static final long LONGEST_TIMEOUT_SECONDS = 86_400;
   private static final int LIGHT_BODY_BYTES = 64 << 10;
-  private static final Set<String> PARAMETERS =
-      Set.of("format", "version", "timeout", "search", "label");
 
   /** As bytes and as text while it is decoded, and then as text and as the values in it. */
   private static final int COPIES_OF_A_BODY = 4;
@@ -54,7 +51,6 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     Foreground.seen();
     // A body of 16 MiB is read only by a query that has a heavy place.
     byte[] start = exchange.startOfBody(LIGHT_BODY_BYTES);
-    exchange.refuseParametersBut(PARAMETERS);
     OutputFormat format = OutputFormat.named(exchange.parameter("format").orElse("tsv"));
     Search search = exchange.parameter("search").map(QueryRoute::search).orElse(Search.AUTO);
     exchange.setTimeout(

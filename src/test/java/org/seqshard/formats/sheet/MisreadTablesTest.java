@@ -48,6 +48,7 @@ class MisreadTablesTest {
         "name,motif~name,motif~g1,GAATTCGA,",
         "id,sgRNA,gene~g1,GAATTCGA,ACADS",
         "id,sgRNA,target~g1,GAATTCGA,KRAS",
+        "ID,BC~g1,GAATTCGA",
         "g1 GAATTCGA",
         "# cut sites~name motif~g1  GAATTCGA",
         "# cut sites~>g1~GAAT TCGA~; checked"
@@ -75,6 +76,10 @@ class MisreadTablesTest {
         "motif,sequence~GATA,AGATAAGA~MYB,CAACTGCC -> both hold letters",
         "name,motif,motif~p,ACGTAC,GGTTAA -> both hold letters",
         "name,motif,sequence~p,ACGTOC,GGTTAA -> m:2: \"ACGTOC\" is not a motif",
+        "name,sequence,target~g,ACGTACGTAA,GTACGTAC -> both hold letters",
+        "GTGYCAGCMGCC,GGACTACNVGGG -> may be a name or letters",
+        "GATAR,MYC -> may be a name or letters",
+        "BC~ACGTTACGTAC -> m:1: \"BC\" may be a motif or a column",
         "ACGTAC,GGTTAA -> m:1: \"ACGTAC\" may be a name or letters",
         "'#515F|GTGYCAGCMGCC~806R|GGACTACH' -> m:1: \"#515F\" may be a name",
         "mRNA~ACGTWACGTAC -> m:1: \"mRNA\" may be a motif or a column",

@@ -1,10 +1,12 @@
 package org.seqshard.index.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.ChildJvm;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.FileKind;
@@ -68,6 +71,40 @@ class MappingsTest {
 
     assertThrows(SeqshardException.class, () -> store.verify(ref));
     assertFalse(store.holds(ref));
+  }
+
+  @Test
+  void youngMappingsEndUnderTheCollectorThatNodesUse() throws Exception {
+    Path options =
+        Files.writeString(
+            folder.resolve("options"),
+            Resources.toString(Resources.getResource("jvm/all.options"), UTF_8)
+                + Resources.toString(Resources.getResource("jvm/node.options"), UTF_8));
+    Process child = ChildJvm.start("@" + options, DeletesAFile.class, folder + "/files");
+
+    try (var out = child.inputReader()) {
+      assertEquals("left 0", out.lines().toList().getLast());
+    }
+  }
+
+  /** An old holder that is dropped, as a cache's entry is, points at a new mapping. */
+  static final class DeletesAFile {
+    private static List<StoredFile> holder = new ArrayList<>(1);
+
+    public static void main(String[] arguments) throws IOException {
+      var store = FileStore.scratch(Path.of(arguments[0]));
+      for (int i = 0; i < 4; i++) {
+        System.gc();
+      }
+      FileRef ref = write(store, 1000);
+      holder.add(store.open(ref));
+      holder = List.of();
+      store.delete(ref.getName());
+
+      store.awaitUnmapped();
+
+      System.out.println("left " + mappingsIn(store.folder()));
+    }
   }
 
   @Test

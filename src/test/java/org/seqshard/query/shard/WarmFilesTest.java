@@ -3,6 +3,8 @@ package org.seqshard.query.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +68,19 @@ class WarmFilesTest {
       round(warm, sieves, rests);
     }
     assertEquals(2, round(warm, sieves, rests).size());
+  }
+
+  @Test
+  void letsGoOfADeletedFileWhenAsked() throws IOException {
+    var warm = new WarmFiles(Long.MAX_VALUE, () -> uses);
+    var gone = new FileUse(run(1000), Part.ALL, 200);
+    var kept = new FileUse(run(100_000), Part.ALL, 200);
+    round(warm, gone, kept);
+    Files.delete(FileStore.path(folder, gone.file().ref().getName()));
+
+    warm.forgetDeleted();
+
+    assertEquals(List.of(kept.name()), round(warm));
   }
 
   @Test

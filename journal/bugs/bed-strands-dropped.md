@@ -1,0 +1,13 @@
+# A BED's strands are dropped in silence
+
+**State:** fixed
+
+**Test:** `MisreadRegionsTest.unclearFileIsRefused`
+
+An independent model-run tester of the clients loaded strands `1` and `-1` with one `0` among them, and a table whose header had `strand` in column 7. Both loaded with no strands, so `'same'` and `'opposite'` found nothing.
+
+**Cause.** Column 6 was refused as strands of another spelling only if every cell was one. The header was checked only up to column 6.
+
+**Fix.** Words for an unknown strand, such as `0` and `NA`, no longer hide the others. A later `strand` is refused unless column 6 has strands already, as in what `bedtools intersect` writes.
+
+**What still loads.** A column of only ones and zeros, which is more likely a count, stays the attribute `column6`.
