@@ -148,6 +148,11 @@ public final class CatalogState {
     if (draft.follows(Rules.FORMAT_3) && !command.hasJoinNodes()) {
       Membership.requireDrainedStayEmpty(this, next);
     }
+    if (draft.follows(Rules.FORMAT_3)
+        && command.hasCommitVersion()
+        && !command.getCommitVersion().getPurge()) {
+      Room.requireForEdit(this, next);
+    }
     return next;
   }
 

@@ -50,6 +50,9 @@ final class Retention {
         "\"%s\" already names version %d. Unpin it first.",
         pin.getName(),
         before);
+    if (draft.follows(Rules.FORMAT_3)) {
+      Room.requireForName("pin", pin.getName(), draft.head.getPinsMap());
+    }
     draft.head.putPins(pin.getName(), pin.getVersion());
     draft.startEpoch();
   }
@@ -97,6 +100,10 @@ final class Retention {
     long firstRecent =
         Math.min(firstOfNewest(draft, draft.head.getKeepVersions()), firstByAge(draft, records));
     var pinned = new TreeSet<>(draft.head.getPinsMap().values());
+    if (draft.follows(Rules.FORMAT_3)) {
+      long fitting = Room.firstThatFits(records, record -> isShown(record, pinned));
+      firstRecent = Math.clamp(fitting, firstRecent, draft.head.getVersion());
+    }
     List<VersionRecord> kept = new ArrayList<>();
     boolean keptLast = false;
     for (VersionRecord version : draft.head.getVersionsList()) {

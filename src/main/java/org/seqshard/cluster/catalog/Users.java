@@ -10,6 +10,9 @@ final class Users {
 
   static void put(Draft draft, UserRecord user, long millis) {
     Names.requireValid("user", user.getName());
+    if (draft.follows(Rules.FORMAT_3)) {
+      Room.requireForName("user", user.getName(), draft.head.getUsersMap());
+    }
     draft.head.putUsers(user.getName(), user.toBuilder().setCreatedMillis(millis).build());
     var others =
         draft.head.getRemovedUsersList().stream().filter(n -> !n.equals(user.getName())).toList();
@@ -22,6 +25,10 @@ final class Users {
     draft.head.removeUsers(name);
     if (draft.follows(Rules.FORMAT_2)) {
       draft.head.addRemovedUsers(name);
+    }
+    if (draft.follows(Rules.FORMAT_3) && draft.head.getRemovedUsersCount() > Room.MOST_NAMES) {
+      var latest = draft.head.getRemovedUsersList().stream().skip(1).toList();
+      draft.head.clearRemovedUsers().addAllRemovedUsers(latest);
     }
     finish(draft);
   }

@@ -14,9 +14,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.AddReplica;
 import org.seqshard.wire.AssignGroups;
@@ -24,6 +25,7 @@ import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.Bound;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.DropReplica;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Holder;
@@ -40,6 +42,7 @@ import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.SetVoters;
 import org.seqshard.wire.Settings;
 import org.seqshard.wire.SplitRange;
+import org.seqshard.wire.UserRecord;
 import org.seqshard.wire.UserRecord.Role;
 import org.seqshard.wire.VersionRecord;
 
@@ -270,19 +273,87 @@ class CatalogStateTest {
     assertEquals(30, CatalogState.of(image.build()).apply(join.build()).head().getKeepDays());
   }
 
-  @Test
-  @ExpectedToFail("Retention counts records, and not their bytes.")
-  void retaggingLongDescriptionsKeepsTheCatalogWithinAQuarterOfTheHeap() {
+  /** Samples 1 and up, each with a description near the limit. */
+  private static List<SampleRecord> described(int samples) {
     String note = "n".repeat(16_000);
-    var cohort =
-        IntStream.range(1, 2001)
-            .mapToObj(id -> sample(id, "S" + id).putAttributes("note", note).build())
-            .toList();
+    return IntStream.rangeClosed(1, samples)
+        .mapToObj(id -> sample(id, "S" + id).putAttributes("note", note).build())
+        .toList();
+  }
+
+  private static CatalogState pinned(CatalogState state, String name) {
+    var pin = PinVersion.newBuilder().setName(name).setVersion(state.version());
+    return state.apply(Command.newBuilder().setPinVersion(pin).build());
+  }
+
+  private static void assertTooLarge(Executable change) {
+    assertEquals(ErrorCode.TOO_LARGE, assertThrows(SeqshardException.class, change).code());
+  }
+
+  @Test
+  void retaggingLongDescriptionsKeepsTheCatalogWithinAQuarterOfTheHeap() {
     CatalogState state = state();
     for (int hour = 0; hour < 10; hour++) {
-      state = committed(state, Duration.ofHours(hour), cohort);
+      state = committed(state, Duration.ofHours(hour), described(2000));
     }
     assertTrue(state.toImage().getSerializedSize() < 256 << 20);
+    assertEquals(List.of(4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L), retained(state));
+  }
+
+  @Test
+  void fullCohortCanBeRetaggedBesideOnePinButNotTwo() {
+    List<SampleRecord> cohort = described(10_000);
+    CatalogState first = pinned(committed(state(), Duration.ZERO, cohort), "first");
+    CatalogState again = committed(committed(first, Duration.ZERO, cohort), Duration.ZERO, cohort);
+    assertEquals(List.of(2L, 4L), retained(again));
+    assertTooLarge(() -> committed(pinned(again, "second"), Duration.ZERO, cohort));
+  }
+
+  @Test
+  void catalogThatAnEarlierReleaseLetGrowCanOnlyShrink() {
+    var load =
+        command(CommitVersion.newBuilder().setParentVersion(1).addAllStarted(described(26_000)));
+    CatalogState large = state().apply(load.build(), Rules.FORMAT_2);
+    assertTooLarge(() -> committed(large, Duration.ZERO, List.of(sample(30_000, "N").build())));
+    assertEquals(3, committed(large, Duration.ZERO, List.of(sample(1, "S1").build())).version());
+    var remove = command(CommitVersion.newBuilder().setParentVersion(2).addEnded(1));
+    assertEquals(3, pinned(large, "large").apply(remove.build()).version());
+  }
+
+  @Test
+  void pinsUsersAndRevokedUsersAreBounded() {
+    var image = state().toImage().toBuilder();
+    for (int i = 0; i < Room.MOST_NAMES; i++) {
+      image
+          .getHeadBuilder()
+          .putPins("p" + i, 1)
+          .putUsers("u" + i, UserRecord.getDefaultInstance())
+          .addRemovedUsers("r" + i);
+    }
+    CatalogState full = CatalogState.of(image.build());
+    assertTooLarge(() -> pinned(full, "another"));
+    var put = Command.newBuilder().setPutUser(Tokens.user("another", Role.READER, "t"));
+    assertTooLarge(() -> full.apply(put.build()));
+    CatalogState renewed = full.apply(put.setPutUser(Tokens.user("u1", Role.READER, "t")).build());
+    List<String> revoked =
+        renewed
+            .apply(Command.newBuilder().setRemoveUser("u1").build())
+            .head()
+            .getRemovedUsersList();
+    assertEquals(Room.MOST_NAMES, revoked.size());
+    assertEquals("u1", revoked.getLast());
+  }
+
+  @Test
+  void drainedNodeIsLetGoEvenIfNoListOfFormerNodesHasIt() {
+    var drain =
+        Command.newBuilder().setDrainNode(DrainNode.newBuilder().setNode("c").setDraining(true));
+    var remove = Command.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNode("c"));
+    CatalogState drained = state().apply(drain.build(), Rules.FORMAT_2);
+    CatalogState left = drained.apply(remove.build(), Rules.FORMAT_2);
+    assertTrue(drained.hasLetGo("c"));
+    assertTrue(left.hasLetGo("c"));
+    assertFalse(left.hasLetGo("b") || left.hasLetGo("stranger"));
   }
 
   @Test

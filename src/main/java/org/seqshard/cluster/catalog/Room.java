@@ -1,0 +1,69 @@
+package org.seqshard.cluster.catalog;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.seqshard.common.ErrorCode;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.wire.SampleRecord;
+
+/**
+ * The bounds of the catalog, which every node has in a heap of 1 GiB. Only growth is refused, so a
+ * catalog that an earlier release let grow past them still starts, and can shrink.
+ */
+final class Room {
+  /** Past this, earlier versions end unless they are pinned. */
+  static final long HISTORY_BYTES = 256 << 20;
+
+  /** 10,000 samples with the longest description, of 17 KB, and a pinned earlier state of each. */
+  static final long MOST_BYTES = 384 << 20;
+
+  /** Of pins, of users and of revoked users. Together they then take some 35 MB. */
+  static final int MOST_NAMES = 100_000;
+
+  private Room() {}
+
+  /** The oldest version that fits beside the newest and the pinned ones, with all after it. */
+  static long firstThatFits(List<SampleRecord> records, Predicate<SampleRecord> isNewestOrPinned) {
+    long bytes = bytes(records.stream().filter(isNewestOrPinned).toList());
+    List<SampleRecord> latestFirst =
+        records.stream()
+            .filter(isNewestOrPinned.negate())
+            .sorted(Comparator.comparingLong(SampleRecord::getUntilVersion).reversed())
+            .toList();
+    for (SampleRecord record : latestFirst) {
+      bytes += record.getSerializedSize();
+      if (bytes > HISTORY_BYTES) {
+        return record.getUntilVersion();
+      }
+    }
+    return 0;
+  }
+
+  /** A removal starts no record, and so always passes. */
+  static void requireForEdit(CatalogState before, CatalogState after) {
+    long bytes = bytes(after.samples());
+    if (bytes > MOST_BYTES
+        && bytes > bytes(before.samples())
+        && after.samples().stream().anyMatch(r -> r.getFromVersion() > before.version())) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          ("The samples' descriptions, in the newest and the pinned versions, would take more than"
+                  + " the catalog's %d MiB. Unpin a version, remove samples or shorten attributes.")
+              .formatted(MOST_BYTES >> 20));
+    }
+  }
+
+  static void requireForName(String kind, String name, Map<String, ?> known) {
+    if (known.size() >= MOST_NAMES && !known.containsKey(name)) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "A cluster has at most %,d %ss. Remove one first.".formatted(MOST_NAMES, kind));
+    }
+  }
+
+  private static long bytes(List<SampleRecord> records) {
+    return records.stream().mapToLong(SampleRecord::getSerializedSize).sum();
+  }
+}
