@@ -23,18 +23,23 @@ public final class Chores implements AutoCloseable {
   /** Longer than an election takes. */
   static final Duration LASTING = Duration.ofSeconds(10);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
   private static final Duration STOP_WITHIN = Duration.ofSeconds(2);
 
   private final InstantSource clock;
+  private final Logger log;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private final Map<String, Failure> failures = new ConcurrentSkipListMap<>();
   private volatile boolean closed;
 
-  private record Failure(Instant since, boolean lasts, String message) {}
+  private record Failure(Instant since, boolean lasts, boolean logged, String message) {}
 
   public Chores(InstantSource clock) {
+    this(clock, LoggerFactory.getLogger(Chores.class));
+  }
+
+  Chores(InstantSource clock, Logger log) {
     this.clock = clock;
+    this.log = log;
   }
 
   /** The name says what the chore is at, as in "cleaning up". */
@@ -83,12 +88,20 @@ public final class Chores implements AutoCloseable {
     Failure before = failures.get(name);
     Instant since = before == null ? now : before.since;
     boolean lasts = !now.isBefore(since.plus(LASTING));
-    boolean foreseen = cause instanceof SeqshardException;
-    failures.put(
-        name, new Failure(since, lasts, String.valueOf(foreseen ? cause.getMessage() : cause)));
-    if (before == null ? !foreseen : lasts && !before.lasts) {
-      LOG.warn("Failed at {}, which will be tried again", name, cause);
+    boolean logged = before != null && before.logged;
+    String message = cause.toString();
+    if (cause instanceof SeqshardException foreseen) {
+      message = String.valueOf(foreseen.getMessage());
+      // The catalog itself logs what it waits for.
+      if (lasts && !logged && foreseen.code() != ErrorCode.NO_QUORUM) {
+        log.warn("Failed at {}, which will be tried again: {}", name, message);
+        logged = true;
+      }
+    } else if (before == null || (lasts && !logged)) {
+      log.warn("Failed at {}, which will be tried again", name, cause);
+      logged = lasts;
     }
+    failures.put(name, new Failure(since, lasts, logged, message));
   }
 
   /** The chores that have done nothing but fail for a while, in a line each. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
@@ -110,6 +111,9 @@ final class NodeCommand implements Callable<Integer> {
     NodeSetup setup = setup();
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
+    mark(setup.addresses())
+        .filter(mark -> create && Files.notExists(mark))
+        .ifPresent(mark -> markOnceInACluster(node, mark));
     HungDisk.watch(dir, node.disk(), node::hangUp);
     var _ = node.restartNeeded().thenRun(() -> Runtime.getRuntime().halt(ExitCode.FAILED));
     node.join();
@@ -146,7 +150,7 @@ final class NodeCommand implements Callable<Integer> {
     Optional<Founding> founding = Optional.empty();
     if (create) {
       String token = readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")));
-      founding = Optional.of(new Founding(settings.settings(), token, !isFirstFounding(addresses)));
+      founding = Optional.of(new Founding(settings.settings(), token, mayHaveFounded(addresses)));
     }
     return new NodeSetup(
         dir, addresses, zone, cacheBytes(), readOrMake(secret), seeds, founding, recover);
@@ -156,16 +160,34 @@ final class NodeCommand implements Callable<Integer> {
    * An emptied folder cannot tell a first start from a leftover --create. A token file outside it
    * outlasts it, as the flag does, so a mark beside that file can.
    */
-  private boolean isFirstFounding(Addresses addresses) {
-    try {
-      if (tokenFile != null) {
-        String mark = tokenFile + ".founded-" + addresses.name().replace(':', '-');
-        Disk.sync(Files.createFile(Path.of(mark)).toAbsolutePath().resolveSibling("."));
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+  private Optional<Path> mark(Addresses addresses) {
+    return Optional.ofNullable(tokenFile)
+        .map(
+            file ->
+                Path.of(file + ".founded-" + addresses.name().replace(':', '-')).toAbsolutePath());
+  }
+
+  private boolean mayHaveFounded(Addresses addresses) {
+    return mark(addresses)
+        .filter(mark -> !Files.notExists(mark) || !Files.isWritable(mark.resolveSibling(".")))
+        .isPresent();
+  }
+
+  /** A start that fails before that has founded nothing. */
+  private static void markOnceInACluster(Node node, Path mark) {
+    var tried = new AtomicBoolean();
+    node.catalog()
+        .onChange(
+            _ -> {
+              try {
+                if (!tried.getAndSet(true)) {
+                  Disk.sync(Files.createFile(mark).resolveSibling("."));
+                }
+              } catch (IOException e) {
+                LoggerFactory.getLogger(Node.class)
+                    .warn("Take out --create, since it can leave no mark: {}", e.toString());
+              }
+            });
   }
 
   /** Nodes that others reach on loopback share one machine, which gains nothing by more copies. */

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.voters.Voter;
 import org.seqshard.cluster.net.Calls;
+import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.Introduction;
 import org.seqshard.wire.VersionRecord;
 import org.slf4j.Logger;
@@ -26,6 +27,7 @@ final class Rivalry {
   private final NodeFolder folder;
   private final CompletableFuture<Void> restartNeeded = new CompletableFuture<>();
   private boolean isOver;
+  private String asked = "";
 
   Rivalry(
       String name, Gate gate, History history, Follower follower, Voter voter, NodeFolder folder) {
@@ -55,6 +57,12 @@ final class Rivalry {
       gate.dropRival();
       return;
     }
+    if (!rival.getNode().equals(asked)) {
+      asked = rival.getNode();
+      LOG.warn(
+          "{} may know a later catalog. This node answers nothing until it, or another node of its cluster, has sent that.",
+          asked);
+    }
     Optional<CatalogState> fetched = Calls.await(follower.stateOf(rival.getNode()));
     if (fetched.isEmpty()) {
       return;
@@ -63,7 +71,7 @@ final class Rivalry {
     if (rival.getCluster() != own.head().getCluster() && !theirs.nodes().containsKey(name)) {
       gate.noteUnrelated(rival.getCluster());
       gate.dropRival();
-    } else if (hasOwnVersions(own, theirs)) {
+    } else if (isUnknownTo(theirs.head(), own.head().getVersionsList().getLast())) {
       isOver = true;
       LOG.error(
           "This node's folder is a copy from before {} joined, and has made versions of its own"
@@ -75,10 +83,15 @@ final class Rivalry {
     }
   }
 
-  /** Both dates are this node's own. */
-  private static boolean hasOwnVersions(CatalogState own, CatalogState theirs) {
-    VersionRecord newest = own.head().getVersionsList().getLast();
-    VersionRecord shared = theirs.head().getLastAlone();
+  /** An earlier release did not note the last version alone, so the nearest retained stands in. */
+  static boolean isUnknownTo(CatalogHead theirs, VersionRecord newest) {
+    VersionRecord shared =
+        theirs.hasLastAlone()
+            ? theirs.getLastAlone()
+            : theirs.getVersionsList().stream()
+                .filter(version -> version.getVersion() >= newest.getVersion())
+                .findFirst()
+                .orElse(VersionRecord.getDefaultInstance());
     return newest.getVersion() > shared.getVersion()
         || (newest.getVersion() > 0 && newest.getCommittedMillis() > shared.getCommittedMillis());
   }

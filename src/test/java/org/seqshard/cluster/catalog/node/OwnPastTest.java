@@ -24,9 +24,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Disk;
+import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.RemoveNode;
+import org.seqshard.wire.VersionRecord;
 
 /** Nodes whose folders say less than the cluster knows. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -150,6 +152,40 @@ class OwnPastTest {
       nodes.wipe(0);
       nodes.start(0);
       nodes.assertAllRead(1, nodes.all());
+    }
+  }
+
+  /**
+   * As an earlier release wrote it, the others' catalog does not say when the founder was alone.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 100, false", "3, 300, false", "1, 900, true", "3, 900, true", "5, 900, true"})
+  void forkOfAnUpgradedClusterIsJudgedByTheRetainedVersions(
+      long version, long millis, boolean own) {
+    var theirs = CatalogHead.newBuilder();
+    theirs.addVersionsBuilder().setVersion(3).setCommittedMillis(300);
+    theirs.addVersionsBuilder().setVersion(4).setCommittedMillis(400);
+    var newest = VersionRecord.newBuilder().setVersion(version).setCommittedMillis(millis);
+    assertEquals(own, Rivalry.isUnknownTo(theirs.build(), newest.build()));
+  }
+
+  @Test
+  void founderWhoseRivalDiesStaysSilentUntilAnotherTellsIt() throws IOException {
+    try (var nodes = new Nodes(root, 3, 1)) {
+      Path copy = growFromACopy(nodes);
+      nodes.kill(nodes.all());
+      nodes.rollBack(0, copy);
+      nodes.takeFoundersSeeds();
+      nodes.start(0);
+      nodes.spoilFetchesFrom(1, false);
+      var _ = nodes.launch(1, false);
+      await(() -> !nodes.canRead(0));
+      nodes.kill(1);
+      assertWaits(nodes.at(0).restartNeeded().toCompletableFuture());
+      assertFalse(nodes.canRead(0));
+      var _ = nodes.launch(2, false);
+      await(nodes.at(0).restartNeeded().toCompletableFuture()::isDone);
+      assertEquals(1, new NodeFolder(nodes.folder(0)).load().orElseThrow().version());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.seqshard.cluster.catalog.node.Nodes.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,10 +21,12 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.cluster.net.RpcServer;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
@@ -227,6 +230,16 @@ class VoterFaultsTest {
       Arrays.stream(others).forEach(other -> nodes.cutOneWay(other, leader));
       await(() -> Arrays.stream(others).anyMatch(other -> nodes.at(other).isLeader()));
       assertAllRead(nodes.commit(others[0]), nodes, others);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Whether a node is up rests on its own calls.")
+  void nodeThatNobodyCanCallCountsAsDown() {
+    try (var nodes = new Nodes(root, 4)) {
+      IntStream.range(0, 3).forEach(other -> nodes.cutOneWay(other, 3));
+      Uninterruptibles.sleepUninterruptibly(Timing.LOST.plus(Timing.CALL));
+      assertFalse(nodes.at(0).isUp(nodes.name(3)));
     }
   }
 
