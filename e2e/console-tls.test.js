@@ -161,7 +161,8 @@ test("known bug: a bed or arrow download may hold other rows than the screen", a
 
 test("the page writes the same files as the node", async () => {
   const values = `NULL, '', ' =1', '-', '-1e5', '-x', '@a', 'a\tb\nc\\', 'é😀', '[1,"', '007', TRUE,
-    9007199254740993, -1, 1e0, 0e0, 1e7, 1.5e-5, 1e-6, 1e15, -0.25`;
+    9007199254740993, -1, 1e0, 0e0, 1e7, 1.5e-5, 1e-6, 1e15, -0.25, '-.', '+e5', '-Infinity',
+    CAST('-Infinity' AS DOUBLE)`;
   for (const sql of [
     `SELECT *, ${values} FROM samples ORDER BY sample`,
     `SELECT attributes['note'] AS "=a,b" FROM samples ORDER BY sample`,

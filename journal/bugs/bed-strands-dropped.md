@@ -11,3 +11,5 @@ An independent model-run tester of the clients loaded strands `1` and `-1` with 
 **Fix.** Words for an unknown strand, such as `0` and `NA`, no longer hide the others. A later `strand` is refused unless column 6 has strands already, as in what `bedtools intersect` writes.
 
 **What still loads.** A column of only ones and zeros, which is more likely a count, stays the attribute `column6`.
+
+**A lead of the same tester.** A comment such as `# chrom start end` below a header took its place, so a 1-based table was not refused. A comment no longer outranks a header.

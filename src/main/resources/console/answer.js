@@ -2,6 +2,7 @@
 
 /** More than any one-row-a-sample answer has; a longer one is cut off here, and downloaded. */
 const MOST_ROWS = 200_000;
+const STRAND_OR_NUMBER = /^[-+]((\d+\.?\d*|\.\d+)(e[-+]?\d+)?)?$/i;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d[\d.eE+-]*)/g;
 
 /** Gives {json, whole}. JSON.parse takes only a whole text, so a long one is closed after a row. */
@@ -74,22 +75,25 @@ function cellText(value) {
 const tsvCell = (value) =>
   cellText(value).replace(/[\\\t\n\r]/g, (letter) => JSON.stringify(letter).slice(1, -1));
 
-function csvCell(value, _, row) {
+function csvCell(value, row, isNumber) {
   if (value === null && row.length > 1) {
     return "";
   }
   const text = cellText(value);
   // biome-ignore lint/suspicious/noControlCharactersInRegex: the node takes these four for spaces.
   const start = text.replace(/^[\s\x1c-\x1f]+/, "");
-  const isFormula = /^[=+@-]/.test(start) && !/^[-+][\d.]*(e[-+]?\d+)?$/i.test(start);
+  const isFormula = !isNumber && /^[=+@-]/.test(start) && !STRAND_OR_NUMBER.test(start);
   const inert = isFormula ? `'${text}` : text;
   return /^$|[",;]|[^ -\uffff]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
 }
 
 const delimited =
   (cell, separator) =>
-  ({ names, rows }) =>
-    [names, ...rows].map((row) => `${row.map(cell).join(separator)}\n`).join("");
+  ({ names, numeric, rows }) =>
+    [names, ...rows]
+      .map((row) => row.map((value, i) => cell(value, row, row !== names && numeric[i])))
+      .map((cells) => `${cells.join(separator)}\n`)
+      .join("");
 
 const WRITERS = {
   tsv: delimited(tsvCell, "\t"),

@@ -30,6 +30,7 @@ final class BedHeader {
 
   private final boolean namedBed;
   private boolean mentionsGraph;
+  private boolean hasPlainNames;
   private List<String> names = List.of();
 
   BedHeader(String fileName) {
@@ -74,7 +75,8 @@ final class BedHeader {
   void note(String line) {
     mentionsGraph |= line.startsWith("#") && GRAPH.matcher(line).find();
     String uncommented = line.replaceFirst("^#\\s*", "");
-    if (namesColumns(uncommented)) {
+    if (namesColumns(uncommented) && !(hasPlainNames && line.startsWith("#"))) {
+      hasPlainNames = !line.startsWith("#");
       names = cells(uncommented.toLowerCase(Locale.ROOT));
     }
   }

@@ -103,7 +103,11 @@ final class GeneParts {
     Integer number = number(row);
     boolean earlier;
     boolean numbered = false;
-    if (gene.numbered && firstNumber != null && number != null && !number.equals(firstNumber)) {
+    boolean repeated = row.start() == first.start() && row.end() == first.end();
+    if (gene.numbered
+        && firstNumber != null
+        && number != null
+        && (repeated || !number.equals(firstNumber))) {
       numbered = true;
       earlier = number < firstNumber;
     } else if (row.strand() != first.strand()) {

@@ -49,7 +49,7 @@ public final class RegionReader {
     this.lines = new RegionLines(raw);
     this.choice = new RowChoice(options);
     this.placer = new RowPlacer(fileName, options, contigs, choice, regions);
-    this.vcf = new VcfRows(new Genotypes(options.column(), contigs.sample()));
+    this.vcf = new VcfRows(new Genotypes(options.column(), contigs.sample()), placer);
     this.echo = echo;
     this.header = new BedHeader(fileName);
     this.format = options.format();

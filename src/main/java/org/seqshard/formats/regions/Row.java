@@ -46,6 +46,10 @@ record Row(
     return chars;
   }
 
+  Row endingBy(long last) {
+    return new Row(chrom, start, Math.min(end, last), strand, name, score, type, attributes);
+  }
+
   Region at(String contig, long from, long to) {
     return new Region(contig, from, to, strand, name, score, type, attributes);
   }

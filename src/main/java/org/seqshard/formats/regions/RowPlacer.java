@@ -84,7 +84,7 @@ final class RowPlacer {
     return contigs.has(alias(name));
   }
 
-  private String alias(String name) {
+  String alias(String name) {
     return options.aliases().getOrDefault(name, name);
   }
 
@@ -179,7 +179,7 @@ final class RowPlacer {
         skipped++;
         return;
       }
-      genes.add(new GeneParts.Part(row, length, wraps, placed.line));
+      genes.add(new GeneParts.Part(wraps ? row : row.endingBy(length), length, wraps, placed.line));
     } else {
       give(row, length, wraps);
     }

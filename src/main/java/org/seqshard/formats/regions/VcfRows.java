@@ -34,11 +34,13 @@ final class VcfRows implements RowParser {
   private static final Pattern ESCAPE = Pattern.compile("(?i)%(3[ABD]|25|2C|0[9AD])");
 
   private final Genotypes genotypes;
+  private final RowPlacer contigs;
   private boolean escaped = true;
   private boolean lengthIsSpan;
 
-  VcfRows(Genotypes genotypes) {
+  VcfRows(Genotypes genotypes, RowPlacer contigs) {
     this.genotypes = genotypes;
+    this.contigs = contigs;
   }
 
   /** Whether a line of the header changes how records are read. */
@@ -96,12 +98,11 @@ final class VcfRows implements RowParser {
     if (carried.isEmpty()) {
       return null;
     }
-    // END may then lie on the other contig.
-    boolean oneContig = attributes.getOrDefault("CHR2", columns.get(0)).equals(columns.get(0));
     for (int i : carried.stream().toArray()) {
       String type = VcfAlleles.type(ref, alleles.get(i));
       types.add(type);
       if (alleles.get(i).startsWith("<") && !POINTS.contains(type)) {
+        boolean oneContig = endsOn(columns.get(0), attributes.getOrDefault("CHR2", "."), type);
         end = Math.max(end, symbolEnd(position, type, i, alleles, attributes, oneContig));
       }
     }
@@ -117,6 +118,16 @@ final class VcfRows implements RowParser {
         Fields.score(columns.get(5), "QUAL", attributes),
         VcfAlleles.type(types),
         attributes);
+  }
+
+  /**
+   * Whether END lies on the record's own contig. Tools that rename CHROM leave CHR2 as it was, so
+   * for a deletion or the like a name that the sample lacks tells nothing.
+   */
+  private boolean endsOn(String chrom, String second, String type) {
+    return isMissing(second)
+        || contigs.alias(second).equals(contigs.alias(chrom))
+        || (SPANNING.contains(type) && !contigs.isContig(second));
   }
 
   private String decode(String value) {

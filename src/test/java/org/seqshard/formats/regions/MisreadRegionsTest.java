@@ -144,6 +144,7 @@ class MisreadRegionsTest {
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
         arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:1: strand \"NA\""),
         arguments("a", "chr|start|end|id|gene|kind|strand\nchr1|1|2|a|b|c|+", "in column 7"),
+        arguments("a", "seqnames|start|end\n# chrom start end\nchr1|1|2", "counts from 1"),
         arguments("a", "chr|pos|depth\nchr1|100|250", "a:1: start \"pos\""),
         arguments("a.vcf.kept", "chr1|100|5001|A|C|50|PASS|DP=9", "format=bed or format=vcf"),
         arguments("a.vcf", "chr1|1|.|A|DEL|.|.|END=9", "ALT \"DEL\" is neither"),
@@ -204,6 +205,33 @@ class MisreadRegionsTest {
   @ValueSource(strings = {"-", "T<ctg1>", "<ctg1>T"})
   void dashOrInsertedContigIsAnIndel(String alt) throws IOException {
     assertEquals("INDEL", read("a.vcf", "chr1|1|.|T|" + alt + "|.|.|.").getFirst().type());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "., a.vcf, 99-600",
+    "NC_01, a.vcf, 99-600",
+    "1, a.vcf?alias=1=chr1, 99-600",
+    "2, a.vcf, 99-100"
+  })
+  void endIsIgnoredOnlyBesideAnotherContig(String other, String file, String place)
+      throws IOException {
+    assertEquals(place, places(file, "chr1|100|.|N|<DEL>|.|.|END=600;CHR2=" + other));
+  }
+
+  @Test
+  void repeatedPartMovesNoPromoter() throws IOException {
+    String second = "chr1|.|gene|101|200|.|+|.|ID=g;part=2\n";
+    String first = "chr1|.|gene|301|400|.|+|.|ID=g;part=1\n";
+
+    assertEquals("290-305", places("a?promoters=10:5", second + second + first));
+    assertEquals("290-305", places("a?promoters=10:5", first + first + second));
+  }
+
+  @Test
+  void clippedGeneHasThePromoterOfWhatIsLeft() throws IOException {
+    assertEquals(
+        "8995-9000", places("a?promoters=10:5&overhang=clip", "chr1|.|gene|8001|9500|.|-|.|ID=g"));
   }
 
   @Test
