@@ -99,13 +99,19 @@ class PlannerTest {
     }
   }
 
-  @Test
-  void conditionThatFailsForASampleWithRowsIsAnError() {
-    assertEquals(
-        ErrorCode.BAD_QUERY,
-        failure(
-            Answers.PUSHED,
-            "SELECT count(*) FROM regions WHERE track = 'gene' AND 6 / (right(sample, 1)::int - 3) > 9"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM regions WHERE track = 'gene' AND 6 / (right(sample, 1)::int - 3) > 9",
+        "SELECT count(*) FROM regions JOIN samples s USING (sample) WHERE coalesce(s.attributes['site']::int, 0) > 9",
+        "SELECT count(*) FROM samples s JOIN regions r USING (sample) WHERE r.name::int > 9",
+        "SELECT count(*) FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.name::int > 9 WHERE r.chrom IS NULL",
+        "SELECT count(*) FROM samples s WHERE NOT EXISTS (SELECT 1 FROM regions r WHERE r.sample = s.sample AND r.name::int > 9)"
+      })
+  void conditionThatFailsForARowThatCountsIsAnError(String query) {
+    for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {
+      assertEquals(ErrorCode.BAD_QUERY, failure(sql, query));
+    }
   }
 
   @ParameterizedTest
@@ -125,6 +131,19 @@ class PlannerTest {
     for (Scan scan : engine.scans) {
       assertTrue(scan.getOutputsCount() <= 4, scan.getOutputsList().toString());
     }
+  }
+
+  @Test
+  void subQueryThatCanFailRunsOnceForRowsOfALimit() {
+    String query =
+        "SELECT (SELECT max(score::int) FROM regions r WHERE r.sample = m.sample)"
+            + " FROM (SELECT * FROM %s ORDER BY chrom_start, sample LIMIT 50) m"
+                .formatted(MANY_ROWS);
+
+    assertEquals(
+        Answers.sorted(Answers.UNPUSHED, query, REFERENCE),
+        Answers.sorted(Answers.PUSHED, query, engine));
+    assertEquals(2, engine.scans.size());
   }
 
   @Test

@@ -15,11 +15,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.regions.RegionOptions;
 import org.seqshard.formats.regions.TrackInput;
@@ -35,6 +36,17 @@ class PostgresAgreesTest {
   private static final int QUERIES = Integer.getInteger("postgres.queries", 80);
   private static final long SEED = Long.getLong("postgres.seed", 1);
   private static final String PLACE = "sample, chrom, chrom_start, chrom_end, strand, ";
+  private static final Pattern TWO_LOCI =
+      Pattern.compile("(inside|overlapping|near)(?=\\([\\w.]+, [\\w.]+locus)");
+
+  /** Words of a refusal, and what a query must hold to earn it. */
+  private static final Map<String, String> REFUSALS =
+      Map.of(
+          "subqueries make a plan of over", "(\\(SELECT .*){4}",
+          "ROLLUP", "ROLLUP",
+          "need a frame that holds", "first_value",
+          "name before each column", "\\(SELECT ",
+          "'sample' is ambiguous", "USING");
 
   private final Random random = new Random(SEED);
   private final Reference reference =
@@ -45,34 +57,35 @@ class PostgresAgreesTest {
   void generatedQueriesAgree(@TempDir Path folder) throws IOException {
     var generator = new StandardQueries(random);
     List<String> queries = Stream.generate(generator::next).limit(QUERIES).toList();
-    List<String> theirs;
-    try (var postgres = new Postgres(folder)) {
-      postgres.script(tables());
-      String script = queries.stream().map(q -> q + ";\n\\echo :ERROR;\n").collect(joining());
-      theirs = Splitter.on(";\n").splitToList(postgres.script(script));
-    }
     List<String> faults = new ArrayList<>();
     int compared = 0;
-    for (int i = 0; i < QUERIES; i++) {
-      List<String> lines = theirs.get(i).lines().toList();
-      try {
-        if (lines.getLast().equals("false")) {
-          List<String> expected = alike(lines.subList(0, lines.size() - 1));
+    try (var postgres = new Postgres(folder)) {
+      postgres.script(tables());
+      List<Optional<List<String>>> theirs = answers(postgres, queries);
+      for (int i = 0; i < QUERIES; i++) {
+        String query = queries.get(i);
+        if (theirs.get(i).isEmpty()) {
+          continue;
+        }
+        List<String> expected = theirs.get(i).orElseThrow();
+        try {
           List<String> ours =
               alike(
                   Answers.lines(
-                      Answers.PUSHED, queries.get(i), new ScanInterpreter(reference).shuffling(i)));
+                      Answers.PUSHED, query, new ScanInterpreter(reference).shuffling(i)));
           compared++;
           if (!ours.equals(expected)) {
-            faults.add("%s%n  gave %s%n  for  %s".formatted(queries.get(i), ours, expected));
+            faults.add("%s%n  gave %s%n  for  %s".formatted(query, ours, expected));
           }
-        }
-      } catch (SeqshardException e) {
-        System.out.println(queries.get(i) + "\n  refused: " + e.getMessage());
-        if (e.code().httpStatus() >= 500
-            || e.getMessage().contains("name its motifs")
-            || !isDocumented(e)) {
-          faults.add(queries.get(i) + "\n  failed: " + e.getMessage());
+        } catch (SeqshardException e) {
+          System.out.println(query + "\n  refused: " + e.getMessage());
+          boolean right =
+              e.getMessage().contains("never meet")
+                  ? answers(postgres, withLociApart(query)).contains(theirs.get(i))
+                  : isDocumented(e, query);
+          if (!right) {
+            faults.add(query + "\n  failed: " + e.getMessage());
+          }
         }
       }
     }
@@ -82,16 +95,41 @@ class PostgresAgreesTest {
     assertTrue(compared > QUERIES * 0.8, "too many were refused");
   }
 
+  /** Empty for a query that fails. */
+  private static List<Optional<List<String>>> answers(Postgres postgres, List<String> queries)
+      throws IOException {
+    String script = queries.stream().map(q -> q + ";\n\\echo :ERROR;\n").collect(joining());
+    return Splitter.on(";\n")
+        .splitToStream(postgres.script(script))
+        .limit(queries.size())
+        .map(answer -> answer.lines().toList())
+        .map(
+            lines ->
+                Optional.of(alike(lines.subList(0, lines.size() - 1)))
+                    .filter(_ -> lines.getLast().equals("false")))
+        .toList();
+  }
+
+  /**
+   * The query with each comparison of two loci in turn made never true. If the loci of one never
+   * meet, that changes no row.
+   */
+  private static List<String> withLociApart(String query) {
+    return TWO_LOCI
+        .matcher(query)
+        .results()
+        .map(call -> query.substring(0, call.start()) + "never" + query.substring(call.end()))
+        .toList();
+  }
+
   /** The refusals that the manual gives for queries of these kinds. */
-  private static boolean isDocumented(SeqshardException refusal) {
-    return refusal.code() == ErrorCode.TOO_LARGE
-        || Stream.of(
-                "never meet",
-                "ROLLUP",
-                "need a frame that holds",
-                "name before each column",
-                "'sample' is ambiguous")
-            .anyMatch(refusal.getMessage()::contains);
+  private static boolean isDocumented(SeqshardException refusal, String query) {
+    return refusal.code().httpStatus() < 500
+        && REFUSALS.entrySet().stream()
+            .anyMatch(
+                kind ->
+                    refusal.getMessage().contains(kind.getKey())
+                        && Pattern.compile(kind.getValue()).matcher(query).find());
   }
 
   /** Sorted, with one spelling of each truth and number. */

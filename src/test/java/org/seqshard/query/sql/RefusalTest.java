@@ -134,6 +134,17 @@ class RefusalTest {
           SELECT count(*) OVER (ORDER BY bases / 0.0 RANGE 1 PRECEDING) FROM samples => needs finite keys
           SELECT 1 FROM (VALUES ('ACGT', 'NGG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND pam = 'NGG' => or the PAM of another
           SELECT sample FROM matches WHERE motif = 'ACGT' GROUP BY sample HAVING count(DISTINCT mismatches) > 1 => beside the motif
+          SELECT 1 FROM samples a CROSS JOIN samples b JOIN regions USING (sample) => Several tables on one side
+          SELECT 1 FROM samples a JOIN samples b ON a.sample < b.sample JOIN regions USING (sample) => Several tables on one side
+          SELECT 1 FROM samples s, UNNEST(s.tags) t(tag) NATURAL JOIN regions => A table before the comma
+          SELECT 1 FROM regions r WHERE EXISTS (SELECT 1 FROM (SELECT locus FROM regions) WHERE inside(r.locus, locus, 'same')) => beside one named strand
+          SELECT (SELECT max(nearest_name(locus, 'gene', 'same')) FROM (SELECT locus FROM regions)) FROM regions => beside one named strand
+          SELECT attributes['age'] FROM samples INTERSECT SELECT score FROM regions => compares text with a number
+          SELECT 1 FROM (SELECT sample, bases FROM samples EXCEPT SELECT sample, name FROM regions) => compares a number with text
+          SELECT max(coalesce(attributes['age'], 0)) FROM samples => would sort as text
+          SELECT coalesce(attributes['age'], 0) AS age FROM samples ORDER BY age DESC => would sort as text
+          SELECT greatest(attributes['age'], 0) FROM samples => compares text with a number
+          SELECT sample, mismatches FROM matches WHERE motif = 'ACGT' INTERSECT SELECT sample, 1 FROM samples => beside the motif
           SELECT 1 FROM matches WHERE motif = 'ACGT' QUALIFY rank() OVER (ORDER BY mismatches) > 1 => beside the motif
           SELECT 1 FROM regions a JOIN samples s ON s.sample = a.sample JOIN samples t ON s.sample <> t.sample JOIN regions b ON b.sample = t.sample WHERE overlapping(a.locus, b.locus) => different samples
           SELECT (SELECT count(*) FROM regions b WHERE b.sample = 'S2' AND overlapping(a.locus, b.locus)) FROM (SELECT * FROM regions WHERE sample = 'S1' LIMIT 3) a => different samples

@@ -31,13 +31,30 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
-  /** As in PostgreSQL, a condition on one table is tried before the join that would guard it. */
+  /** The condition fails for g1, which starts at 0, and for sample B, which has no hit. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT name FROM regions JOIN (VALUES 'g2') v(name) USING (name) WHERE 10 / chrom_start > 1 => g2
+          SELECT name FROM regions WHERE name IN (SELECT * FROM (VALUES 'g2', 'g3')) AND 10 / chrom_start > 1 => g2
+          SELECT name FROM regions r WHERE NOT EXISTS (SELECT 1 FROM regions z WHERE z.chrom_start = 0 AND z.chrom_end = r.chrom_end) AND 10 / chrom_start > 1 => g2
+          SELECT a.name, b.name FROM regions a JOIN regions b ON a.chrom_end > b.chrom_end JOIN (VALUES ('g3', 'g2')) v(x, y) ON a.name = x AND b.name = y WHERE 40 / a.chrom_start > 1 AND 10 / b.chrom_start > 1 => g3 g2
+          SELECT count(*) FROM matches JOIN samples USING (sample) WHERE motif = 'GAATTC' AND coalesce(20 / (bases - 10), 0) = 1 => 2
+          """)
+  void joinGuardsACondition(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** A condition on a key is tried before the groups are counted. */
   @Test
   @ExpectedToFail
-  void joinGuardsACondition() {
+  void countGuardsACondition() {
     KnownAnswersTest.assertBothModesGive(
-        "SELECT name FROM regions JOIN (VALUES 'g2') v(name) USING (name) WHERE 10 / chrom_start > 1",
-        "g2");
+        "SELECT chrom_start FROM regions GROUP BY chrom_start HAVING count(*) = 1 AND 10 / chrom_start > 1",
+        "1");
   }
 
   /** In v, x is '5' for sample A and 'NA' for B. */
@@ -154,6 +171,44 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT r.chrom_end FROM samples n, samples t JOIN regions r USING (sample) WHERE n.sample = 'A' AND t.sample = 'B' => 4
+          SELECT * FROM (VALUES 'x') g(name), (VALUES 'a', 'b') a(name) LEFT JOIN (VALUES ('b', 1)) b(name, n) USING (name) => x a null; x b 1
+          SELECT count(*) FROM samples s, (VALUES 1) v(k) JOIN regions USING (sample) => 4
+          SELECT count(*) FROM matches m JOIN regions g ON inside(m.locus, g.locus) JOIN samples USING (sample) WHERE motif = 'GAATTC' => 4
+          SELECT count(*) FROM samples a LEFT JOIN regions b ON a.sample = b.sample AND score > 2 JOIN samples c USING (sample) => 2
+          SELECT length(sample) AS sample, count(*) FROM samples JOIN regions USING (sample) GROUP BY length(sample) HAVING count(DISTINCT sample) > 1 => 1 4
+          SELECT b.sample FROM samples a LEFT JOIN (SELECT * FROM regions WHERE score > 9) b USING (sample) QUALIFY row_number() OVER (PARTITION BY sample ORDER BY bases) = 1 => null; null
+          SELECT count(DISTINCT sample) AS sample FROM samples FULL JOIN regions USING (sample) HAVING count(DISTINCT sample) > 1 => 2
+          SELECT score FROM (VALUES 1, 7) v(score) FULL JOIN regions USING (score) => 1.0; 2.0; 3.0; 7.0; null
+          SELECT score, count(*) FROM (VALUES 1, 7) v(score) FULL JOIN regions USING (score) GROUP BY score HAVING score > 2 ORDER BY score => 3.0 1; 7.0 1
+          SELECT * FROM (VALUES 'a', 'B') v(x) JOIN (VALUES 'a', 'B') w(x) USING (x) ORDER BY upper(x) LIMIT 1 => a
+          """)
+  void usingTakesTheRightColumn(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** Each lies beside a mistake that {@link RefusalTest} has. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT coalesce(attributes['site'], 0) FROM samples => 0; Oslo
+          SELECT count(*) FROM (SELECT * FROM matches WHERE motif = 'GAATTC' EXCEPT SELECT * FROM matches WHERE motif = 'GAATTC' AND strand = '+') => 1
+          SELECT count(*) FROM matches m WHERE motif = 'GAATTC' AND EXISTS (SELECT 1 FROM regions WHERE name = 'g1' AND inside(m.locus, locus, 'same')) => 1
+          SELECT DISTINCT (SELECT count(*) FROM samples b WHERE b.sample = g.sample AND b.sample <> p.sample) FROM regions g JOIN regions p ON near(g.locus, p.locus, 5) => 0
+          """)
+  void harmlessQueryIsNotRefused(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
   /** The search is exact, and no LIMIT is a test of its mismatches. */
   @ParameterizedTest
   @CsvSource(
@@ -179,6 +234,7 @@ class StandardMeaningTest {
           SELECT name FROM regions QUALIFY rank() OVER (ORDER BY chrom_end) IN (2, 4) => g2; g3
           SELECT sample, lag(sample) OVER (ORDER BY sample) NOT IN ('x', 'y') FROM samples => A null; B true
           SELECT sum(CASE WHEN name IN ('g1', 'g3') THEN 1 END) OVER () IN (2, 5) FROM regions WHERE sample = 'A' => true; true; true
+          SELECT CASE WHEN r IN (1, 3) THEN 'top' END FROM (SELECT rank() OVER (ORDER BY sample) AS r FROM samples) => null; top
           """)
   void windowIsSoughtInAList(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -214,6 +270,7 @@ class StandardMeaningTest {
           SELECT length('a🧬b'), left('🧬b', 1), right('a🧬', 1), substring('🧬b' FROM 2), position('b' IN '🧬b'), '🧬b'::varchar(1) => 3 🧬 🧬 b 2 🧬
           SELECT left(sample, bases), substr('abc', 0, 2), split_part('a,b', ',', contigs), trim('ab' FROM 'abcab') FROM samples => A a a c; B a a c
           SELECT 7.5 % 2, 0.3 % 0.1, mod(-7, 3), NULL % 2, abs(NULL), round(1.5, 100000000), round(25, -1) => 1.5 0.0 -1 null null 1.5 30
+          SELECT position('G' IN ('ACGT')), position('[' IN ('ACGT')) => 3 0
           SELECT (SELECT max(r.score) FROM samples WHERE sample = 'A') FROM regions r => 3.0
           SELECT DISTINCT coalesce(a.n, b.n) FROM (SELECT count(*) AS n FROM samples) a FULL JOIN (SELECT count(*) AS n FROM samples) b ON a.n < b.n => 2
           """)

@@ -159,6 +159,12 @@ final class StandardQueries {
       return join;
     }
     From first = table("(VALUES (1), (4))", "t%d".formatted(aliases++), "TRUE", "k:0");
+    if (random.nextInt(3) == 0) {
+      String lateral =
+          "LATERAL (SELECT * FROM regions WHERE chrom_start > %s)"
+              .formatted(first.columns.getFirst().sql);
+      join = join(table(lateral, "t" + aliases++, "TRUE", PLACE + " name:2 score:1"), table(0));
+    }
     return new From(first.sql + "(k), " + join.sql, join.where, both(first.columns, join.columns));
   }
 
@@ -201,6 +207,15 @@ final class StandardQueries {
               alias,
               "TRUE",
               PLACE + " mismatches:0");
+      case 5 ->
+          table(
+              pick(
+                  "(SELECT * FROM regions WHERE track = 'peak' AND 2 / (position(sample IN 'CAB') - 1) > 1)",
+                  "(SELECT * FROM regions WHERE sample || '.' <> 'B.' AND chrom || '.' LIKE '_1.')",
+                  "regions"),
+              alias,
+              "TRUE",
+              PLACE + " name:2 score:1");
       case 6 ->
           table(
               "(SELECT * FROM regions WHERE chrom_start NOT IN (4, 99) AND 24 / (chrom_start - 4) < 9)",
@@ -296,7 +311,12 @@ final class StandardQueries {
       named.add("%s AS (%s)".formatted(name, String.join("", parts.subList(0, inName))));
       window = name + " " + String.join("", parts.subList(inName, parts.size()));
     }
-    return cast("%s OVER (%s)".formatted(call.formatted(x), window), type);
+    String over = "%s OVER (%s)".formatted(call.formatted(x), window);
+    return cast(
+        type == Type.INTEGER
+            ? pick("%s", "CASE WHEN %s IN (1, 3) THEN 1 END").formatted(over)
+            : over,
+        type);
   }
 
   private static Value cast(String sql, Type type) {
@@ -350,6 +370,11 @@ final class StandardQueries {
     String a = column(type, scope);
     String b = pick(column(type, scope), literal(type));
     String operator = pick("=", "=", "<>", "<", ">=");
+    List<Value> samples = scope.stream().filter(column -> column.sql.endsWith(".sample")).toList();
+    if (samples.size() > 1 && random.nextInt(6) == 0) {
+      // This may keep loci apart, or only seem to.
+      return "%s %s %s".formatted(pick(samples).sql, pick("=", "<>", "<"), pick(samples).sql);
+    }
     return switch (random.nextInt(depth > 0 ? 12 : 7)) {
       case 0 -> column(pick(PLAIN), scope) + pick(" IS NULL", " IS NOT NULL", " IS NOT NULL");
       case 1 ->

@@ -14,6 +14,7 @@ CREATE FUNCTION overlapping(a place, b place) RETURNS boolean STRICT
 CREATE FUNCTION near(a place, b place, d bigint) RETURNS boolean STRICT
   RETURN a.sample = b.sample AND a.chrom = b.chrom
     AND greatest(0, a.first - b.last, b.first - a.last) <= d;
+CREATE FUNCTION never(a place, b place, d bigint DEFAULT 0) RETURNS boolean STRICT RETURN false;
 CREATE FUNCTION inside(a place, t text) RETURNS boolean STRICT
   RETURN (SELECT bool_or(inside(a, locus)) FROM regions WHERE sample = a.sample AND track = t);
 

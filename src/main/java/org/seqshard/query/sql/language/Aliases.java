@@ -101,8 +101,9 @@ final class Aliases extends SqlShuttle {
     return eachName(
         expression,
         name ->
-            Objects.requireNonNullElse(
-                validator.column(validator.getWhereScope(select), name), name));
+            Objects.<SqlNode>requireNonNullElseGet(
+                validator.column(validator.getWhereScope(select), name),
+                () -> SharedColumns.qualified(validator, select, name)));
   }
 
   private static SqlNode eachName(

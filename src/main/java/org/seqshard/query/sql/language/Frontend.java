@@ -48,12 +48,19 @@ public final class Frontend {
   /** The checkpoint is run often, also by all that later works on the operators, and may throw. */
   public static Statement analyze(
       Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint) {
+    return analyze(shape, metadata, checkpoint, false);
+  }
+
+  private static Statement analyze(
+      Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint, boolean allUsing) {
     String text = shape.form().text();
     // Blanked rather than parsed: the standard's spelling is EXPLAIN PLAN FOR.
     boolean explain = text.stripLeading().regionMatches(true, 0, EXPLAIN, 0, EXPLAIN.length());
     int from = explain ? text.length() - text.stripLeading().length() + EXPLAIN.length() : 0;
     RelOptCluster cluster = newCluster(metadata, checkpoint);
     var errors = new ErrorReport(shape, cluster);
+    CalciteCatalogReader tables = Tables.reader(cluster);
+    var validator = new Validator(tables);
     try {
       SqlNode parsed =
           SqlParser.create(" ".repeat(from) + text.substring(from), PARSER).parseStmt();
@@ -61,9 +68,8 @@ public final class Frontend {
       SizeLimit.check(parsed);
       NamedWindows.writeOut(parsed);
       AllowList.check(parsed);
-      CalciteCatalogReader tables = Tables.reader(cluster);
-      var validator = new Validator(tables);
-      SqlNode plain = Desugar.of(Trees.copy(Precedence.mended(parsed)), shape.form().holes());
+      SqlNode plain =
+          Desugar.of(Trees.copy(Precedence.mended(parsed, allUsing)), shape.form().holes());
       SqlNode query = validator.validate(OuterTotals.moved(plain));
       var converter = new Converter(validator, tables, cluster);
       RelRoot root = converter.convertQuery(query, false, true);
@@ -73,6 +79,9 @@ public final class Frontend {
     } catch (CalciteContextException e) {
       throw errors.of(e);
     } catch (Mistake e) {
+      if (validator.metAmbiguousUsing() && !allUsing) {
+        return analyze(shape, metadata, checkpoint, true);
+      }
       throw errors.of(e);
     }
   }

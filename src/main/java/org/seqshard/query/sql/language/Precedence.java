@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.linq4j.Ord;
+import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlBinaryOperator;
 import org.apache.calcite.sql.SqlCall;
@@ -26,10 +27,18 @@ import org.jspecify.annotations.Nullable;
  * not.
  */
 final class Precedence extends SqlShuttle {
-  private Precedence() {}
+  private final boolean allUsing;
 
-  static SqlNode mended(SqlNode query) {
-    return Objects.requireNonNull(query.accept(new Precedence()));
+  private Precedence(boolean allUsing) {
+    this.allUsing = allUsing;
+  }
+
+  /**
+   * @param allUsing whether to move an inner or LEFT join with USING too, which matters only if a
+   *     table before the comma has its column as well
+   */
+  static SqlNode mended(SqlNode query, boolean allUsing) {
+    return Objects.requireNonNull(query.accept(new Precedence(allUsing)));
   }
 
   @Override
@@ -42,7 +51,9 @@ final class Precedence extends SqlShuttle {
     }
     SqlNode visited = super.visit(call);
     return visited instanceof SqlJoin join
-            && (join.isNatural() || join.getJoinType().generatesNullsOnLeft())
+            && (join.isNatural()
+                || join.getJoinType().generatesNullsOnLeft()
+                || (allUsing && join.getConditionType() == JoinConditionType.USING))
             && !hasLateral(join)
             && !namesTableBeforeComma(join)
         ? afterLastComma(join)

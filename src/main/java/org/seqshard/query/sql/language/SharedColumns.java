@@ -60,9 +60,73 @@ final class SharedColumns extends SqlShuttle {
     var later = new SharedColumns(validator, from, aliases::contains);
     select.setHaving(later.in(select.getHaving()));
     select.setQualify(later.in(select.getQualify()));
-    if (!star) {
-      select.setOrderBy((SqlNodeList) later.in(select.getOrderList()));
+    SqlNodeList order = select.getOrderList();
+    for (int i = 0; order != null && i < order.size(); i++) {
+      // A name by itself is one of the star's columns.
+      if (!star || !(Validator.withoutDirection(order.get(i)) instanceof SqlIdentifier)) {
+        order.set(i, later.in(order.get(i)));
+      }
     }
+  }
+
+  /** The name with its table's, if the select's USING has made it that of one column. */
+  static SqlNode qualified(Validator validator, SqlSelect select, SqlIdentifier name) {
+    return select.getFrom() instanceof SqlJoin from
+        ? new SharedColumns(validator, from, _ -> false).visit(name)
+        : name;
+  }
+
+  /** Whether a side of the join has several columns of the name, which may differ. */
+  static boolean isAmbiguous(Validator validator, SqlJoin join, String name) {
+    var columns = new SharedColumns(validator, join, _ -> false);
+    var column = new SqlIdentifier(name, join.getParserPosition());
+    return columns.mayDiffer(column, join.getLeft()) || columns.mayDiffer(column, join.getRight());
+  }
+
+  private boolean mayDiffer(SqlIdentifier name, SqlNode tables) {
+    if (!(tables instanceof SqlJoin join) || meanings(name, join).size() < 2) {
+      return false;
+    }
+    boolean twoSides =
+        !meanings(name, join.getLeft()).isEmpty() && !meanings(name, join.getRight()).isEmpty();
+    boolean tied =
+        shares(join, name)
+            || (!join.getJoinType().generatesNullsOnLeft()
+                && ties(join.getCondition(), name.getSimple()));
+    return (twoSides && !tied)
+        || mayDiffer(name, join.getLeft())
+        || mayDiffer(name, join.getRight());
+  }
+
+  /** Whether the condition equates the column of two tables, as a locus does for two columns. */
+  private static boolean ties(@Nullable SqlNode condition, String column) {
+    if (!(condition instanceof SqlCall call)) {
+      return false;
+    }
+    if (call.getKind() == SqlKind.AND) {
+      return call.getOperandList().stream().anyMatch(part -> ties(part, column));
+    }
+    boolean equality = call.getKind() == SqlKind.EQUALS;
+    return (equality && readsTwo(call.getOperandList().stream(), column))
+        || ((equality || LocusCall.isPredicate(Operators.resolve(call.getOperator())))
+            && Set.of("sample", "chrom").contains(column)
+            && readsTwo(Trees.own(call), "locus"));
+  }
+
+  private static boolean readsTwo(Stream<SqlNode> parts, String column) {
+    return parts
+            .filter(
+                part -> part instanceof SqlIdentifier name && name.names.getLast().equals(column))
+            .map(String::valueOf)
+            .distinct()
+            .count()
+        == 2;
+  }
+
+  private static boolean shares(SqlJoin join, SqlIdentifier name) {
+    return join.isNatural()
+        || (join.getCondition() instanceof SqlNodeList using
+            && SqlIdentifier.simpleNames(using).contains(name.getSimple()));
   }
 
   private @Nullable SqlNode in(@Nullable SqlNode clause) {
@@ -105,15 +169,16 @@ final class SharedColumns extends SqlShuttle {
     List<SqlNode> left = meanings(name, join.getLeft());
     List<SqlNode> right = meanings(name, join.getRight());
     List<SqlNode> both = Stream.concat(left.stream(), right.stream()).toList();
-    boolean shared =
-        join.isNatural()
-            || (join.getCondition() instanceof SqlNodeList using
-                && SqlIdentifier.simpleNames(using).contains(name.getSimple()));
-    if (!shared || left.size() != 1 || right.size() != 1) {
+    if (!shares(join, name) || left.size() != 1 || right.size() != 1) {
       return both;
     }
     return switch (join.getJoinType()) {
-      case FULL -> List.of(SqlStdOperatorTable.COALESCE.createCall(name.getParserPosition(), both));
+      case FULL ->
+          List.of(
+              Objects.requireNonNull(
+                  validator.performUnconditionalRewrites(
+                      SqlStdOperatorTable.COALESCE.createCall(name.getParserPosition(), both),
+                      false)));
       case RIGHT -> right;
       default -> left;
     };

@@ -33,6 +33,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.AggregatingScope;
 import org.apache.calcite.sql.validate.SqlNameMatchers;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,11 @@ final class Validator extends SqlValidatorImpl {
           SqlKind.NULLS_LAST,
           SqlKind.SCALAR_QUERY);
 
+  /** Where a CASE or a coalesce has made text of numbers. */
+  private final Set<SqlParserPos> mixedValues = new HashSet<>();
+
+  private boolean metAmbiguousUsing;
+
   Validator(CalciteCatalogReader tables) {
     super(
         new Operators(),
@@ -101,8 +107,13 @@ final class Validator extends SqlValidatorImpl {
   @Override
   public RelDataType deriveType(SqlValidatorScope scope, SqlNode expression) {
     if (expression instanceof SqlCall call && getValidatedNodeTypeIfKnown(call) == null) {
-      if (call.isA(COMPARISONS) || call.getOperator() instanceof SqlQuantifyOperator) {
+      if (call.isA(COMPARISONS)
+          || call.isA(
+              Set.of(SqlKind.GREATEST_PG, SqlKind.LEAST_PG, SqlKind.GREATEST, SqlKind.LEAST))
+          || call.getOperator() instanceof SqlQuantifyOperator) {
         checkComparable(scope, call);
+      } else if (call instanceof SqlCase choice) {
+        noteIfMixed(scope, choice);
       } else if (call.isA(ARITHMETIC)
           || call.isA(SPREADS)
           || Set.of(Functions.MOD, Functions.REMAINDER).contains(call.getOperator())) {
@@ -113,6 +124,12 @@ final class Validator extends SqlValidatorImpl {
       }
     }
     RelDataType type = super.deriveType(scope, expression);
+    if (expression instanceof SqlCall call && call.isA(Set.of(SqlKind.MIN, SqlKind.MAX))) {
+      checkSortable(call.operand(0));
+    }
+    if (expression instanceof SqlCall call && LocusCall.relatesLoci(call.getOperator())) {
+      checkStrands(scope, call);
+    }
     if (expression instanceof SqlCall call && !takesALocus(call)) {
       for (SqlNode operand : call.getOperandList()) {
         RelDataType known = operand == null ? null : getValidatedNodeTypeIfKnown(operand);
@@ -242,16 +259,22 @@ final class Validator extends SqlValidatorImpl {
       if (!select.isDistinct() || !isSelected(select, spared)) {
         super.validateOrderList(select);
       }
+      if (!mixedValues.isEmpty()) {
+        checkSortable(expandOrderExpr(select, withoutDirection(spared)));
+      }
       keys.addAll(Objects.requireNonNull(select.getOrderList()));
     }
     select.setOrderBy(keys);
   }
 
+  static SqlNode withoutDirection(SqlNode key) {
+    return key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))
+        ? withoutDirection(((SqlCall) key).operand(0))
+        : key;
+  }
+
   private boolean isSelected(SqlSelect select, SqlNode key) {
-    if (key.isA(Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST))) {
-      return isSelected(select, ((SqlCall) key).operand(0));
-    }
-    SqlNode value = expandOrderExpr(select, key);
+    SqlNode value = expandOrderExpr(select, withoutDirection(key));
     return select.getSelectList().stream().anyMatch(item -> isSame(SqlUtil.stripAs(item), value));
   }
 
@@ -341,6 +364,13 @@ final class Validator extends SqlValidatorImpl {
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
     super.validateJoin(join, scope);
     for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
+      if (SharedColumns.isAmbiguous(this, join, name)) {
+        metAmbiguousUsing = true;
+        throw new Mistake(
+            join,
+            "Several tables on one side of this join have the column \"%s\". Write ON, and name the table."
+                .formatted(name));
+      }
       SqlNode before = Precedence.beforeComma(join);
       if (join.isNatural()
           && before != null
@@ -364,6 +394,65 @@ final class Validator extends SqlValidatorImpl {
               .filter(Objects::nonNull)
               .map(RelDataTypeField::getType)
               .toList());
+    }
+  }
+
+  /** If so, the query may be valid once its commas bind more loosely than USING. */
+  boolean metAmbiguousUsing() {
+    return metAmbiguousUsing;
+  }
+
+  /** INTERSECT and EXCEPT compare their sides, which Calcite would make text of. */
+  @Override
+  protected void validateNamespace(SqlValidatorNamespace namespace, RelDataType target) {
+    if (namespace.getNode() instanceof SqlCall set
+        && set.isA(Set.of(SqlKind.INTERSECT, SqlKind.EXCEPT))) {
+      checkComparable(
+          set,
+          set.getOperandList().stream()
+              .map(side -> Objects.requireNonNull(getNamespace(side)).getRowType())
+              .toList());
+    }
+    super.validateNamespace(namespace, target);
+  }
+
+  private void noteIfMixed(SqlValidatorScope scope, SqlCase choice) {
+    List<String> kinds =
+        Stream.concat(choice.getThenOperands().stream(), Stream.ofNullable(choice.getElseOperand()))
+            .filter(value -> !SqlUtil.isNullLiteral(value, false))
+            .map(value -> kind(deriveType(scope, value)))
+            .toList();
+    if (kinds.containsAll(List.of("text", "a number"))) {
+      mixedValues.add(place(choice));
+    }
+  }
+
+  /** A copy for ORDER BY has another position of its own, but not its parts. */
+  private static SqlParserPos place(SqlCase choice) {
+    return choice.getThenOperands().getFirst().getParserPosition();
+  }
+
+  private void checkSortable(SqlNode value) {
+    if (value instanceof SqlCase choice && mixedValues.contains(place(choice))) {
+      throw new Mistake(
+          value, "This mixes text with a number, so it would sort as text. CAST one of them.");
+    }
+  }
+
+  /** A bare {@code strand} might be found in another table than the locus beside it. */
+  private void checkStrands(SqlValidatorScope scope, SqlCall call) {
+    if (call.operandCount() <= LocusCall.plainOperands(call.getOperator())) {
+      return;
+    }
+    for (SqlNode operand : call.getOperandList().subList(0, 2)) {
+      SqlIdentifier locus = operand instanceof SqlIdentifier name ? column(scope, name) : null;
+      if (locus != null
+          && !locus.isSimple()
+          && locus.names.getLast().equals("locus")
+          && column(scope, locus.setName(locus.names.size() - 1, "strand")) == null) {
+        throw new Mistake(
+            operand, "Comparing strands needs a column named locus beside one named strand.");
+      }
     }
   }
 

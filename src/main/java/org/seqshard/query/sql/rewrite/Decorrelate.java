@@ -15,6 +15,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.Rewrite;
 
 /**
@@ -34,10 +35,26 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
 
   @Override
   public RelNode apply(RelNode operator) {
-    RelNode joined = operator instanceof Correlate join ? join(join, join.getRight()) : null;
+    if (!(operator instanceof Correlate join)) {
+      return operator;
+    }
+    RelNode joined = join(join, join.getRight());
+    if (joined == null && mayCopy && Rels.contains(join.getRight(), Guarded::inProjection)) {
+      joined = join(withStoredOuterRows(join), join.getRight());
+    }
     return joined == null
         ? operator
         : Rels.project(joined, Rels.typedAs(operator, Rels.columns(joined)));
+  }
+
+  /** A subquery that can fail must be given the outer rows' values, so those are read twice. */
+  private static Correlate withStoredOuterRows(Correlate join) {
+    if (Rels.isCorrelated(join.getLeft())) {
+      return join;
+    }
+    // The query's own SELECTs have the numbers above 0.
+    var stored = new OnceRel(join.getLeft(), -join.getCluster().createCorrel().getId());
+    return join.copy(join.getTraitSet(), List.of(stored, join.getRight()));
   }
 
   /** Has the columns of the outer rows and of the query, and perhaps more after them. */

@@ -1,11 +1,13 @@
 package org.seqshard.query.sql.rewrite;
 
 import java.util.List;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinInfo;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.util.mapping.IntPair;
@@ -65,8 +67,23 @@ record FeedFromJoin(Slots slots, boolean samples) implements Rewrite {
   private static @Nullable RelNode smallSource(Lineage key) {
     RelNode rows = key.operator();
     if (!Rels.contains(rows, ScanRel.class::isInstance) && !Rels.isCorrelated(rows)) {
-      return Rels.project(rows, List.of(Rels.columns(rows).get(key.column())));
+      return Rels.project(neverFailing(rows), List.of(Rels.columns(rows).get(key.column())));
     }
     return key.sources().size() == 1 ? smallSource(key.sources().getFirst()) : null;
+  }
+
+  /** With the rows for which a condition fails, since only the join can tell whether they count. */
+  private static RelNode neverFailing(RelNode rows) {
+    return switch (rows) {
+      case Filter filter ->
+          Rels.filter(
+              neverFailing(filter.getInput()),
+              RelOptUtil.conjunctions(filter.getCondition()).stream()
+                  .map(part -> Guarded.is(part) ? Harmless.copy(filter.getInput(), part) : part)
+                  .toList());
+      case Project project when !project.containsOver() ->
+          project.copy(project.getTraitSet(), List.of(neverFailing(project.getInput())));
+      default -> rows;
+    };
   }
 }

@@ -78,9 +78,14 @@ final class Harmless {
       return condition;
     }
     RexBuilder rex = Rels.rex(rows);
-    return NEVER_TRIED.stream().anyMatch(part -> RexUtil.findOperatorCall(part, condition) != null)
-        ? rex.makeLiteral(true)
-        : rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.TRY, condition));
+    return canTry(condition)
+        ? rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.TRY, condition))
+        : rex.makeLiteral(true);
+  }
+
+  /** Whether {@link Functions#TRY} can take the condition. */
+  static boolean canTry(RexNode condition) {
+    return NEVER_TRIED.stream().allMatch(part -> RexUtil.findOperatorCall(part, condition) == null);
   }
 
   private static boolean cannotFail(RelNode rows, RexCall call) {

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.apache.calcite.linq4j.Ord;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
@@ -94,11 +95,20 @@ final class KeptApart {
         allMet = false;
       }
     }
+    if (readsGroupedPairs(operator)) {
+      return;
+    }
     if (operator instanceof Filter filter) {
       note(filter, filter.getCondition());
     } else if (operator instanceof Join join && allMet) {
       note(join, join.getCondition());
     }
+  }
+
+  /** Those may be only the values that a subquery is given, while the pairs count elsewhere. */
+  private boolean readsGroupedPairs(RelNode operator) {
+    return Rels.contains(
+        operator, part -> part instanceof Aggregate && Rels.contains(part, comparer::equals));
   }
 
   private void note(RelNode operator, RexNode condition) {

@@ -61,7 +61,14 @@ public record LocusCheck(Condition a, Condition b) {
   }
 
   /** Of a plan whose scans have their conditions. Refuses at once what no value could make true. */
-  static List<LocusCheck> findIn(RelNode plan) {
+  static List<LocusCheck> findIn(RelNode shared) {
+    // The copy of the outer rows that a subquery is given must not be taken for those rows.
+    Rewrite ownScan =
+        operator ->
+            operator instanceof ScanRel scan
+                ? new ScanRel(scan.getCluster(), scan.spec())
+                : operator;
+    RelNode plan = ownScan.everywhere(shared);
     List<LocusCheck> checks = new ArrayList<>();
     var origins = new Origins(plan);
     Rewrite visit =

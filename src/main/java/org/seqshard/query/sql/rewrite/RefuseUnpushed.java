@@ -5,10 +5,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.core.Correlate;
+import org.apache.calcite.rel.core.Intersect;
+import org.apache.calcite.rel.core.Minus;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
@@ -41,6 +44,13 @@ public final class RefuseUnpushed implements Rewrite {
   public RelNode apply(RelNode operator) {
     if (operator instanceof Correlate join) {
       join.getRequiredColumns().forEach(column -> requireBound(new Lineage(join, column)));
+    }
+    if (operator instanceof Intersect || operator instanceof Minus) {
+      IntStream.range(0, Rels.width(operator))
+          .mapToObj(column -> new Lineage(operator, column))
+          // Whole hits may be compared with one another.
+          .filter(value -> !value.always(origin -> origin.isScanned(Field.MISMATCHES)))
+          .forEach(this::requireBound);
     }
     return operator.accept(
         new RexShuttle() {

@@ -125,7 +125,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
 
   private RelNode withFewerRows(RelNode trimmed) {
     RelNode plan = pushdown ? everywhere(trimmed, new DropRepeats(), new PushCounts()) : trimmed;
-    return everywhere(plan, new HoldSmallerSide());
+    return FailAfterJoins.in(everywhere(plan, new HoldSmallerSide()));
   }
 
   private RelNode lowerFilters(RelNode plan) {

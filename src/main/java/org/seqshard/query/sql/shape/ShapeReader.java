@@ -118,11 +118,12 @@ final class ShapeReader {
 
   private void follow(Token token, String wordBefore) {
     if (token == Token.OPEN) {
+      boolean list = wordBefore.equals("in") && !groups.element().function.equals("position");
       groups.push(new Group(wordBefore));
       if (groups.size() > MAX_NESTING + 1) {
         throw tooLarge("Parentheses may nest " + MAX_NESTING + " deep.");
       }
-      if (wordBefore.equals("in")) {
+      if (list) {
         liftList();
       }
     } else if (token == Token.CLOSE && groups.size() > 1) {
