@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import com.google.common.util.concurrent.Futures;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +54,8 @@ import org.seqshard.wire.RangeKind;
 
 class PurgeTest {
   private static final Cohort COHORT = new Cohort(CohortSpec.related(3, 20_000));
+
+  private static final Traverser<File> FILES = com.google.common.io.Files.fileTraverser();
 
   private LoadCluster cluster;
   private Loads loads;
@@ -108,6 +114,30 @@ class PurgeTest {
     assertEquals(List.of(), loads.verifyPurge(0).problems());
 
     assertTrue(Patience.await(Duration.ofSeconds(20), () -> !mapsDeletedFiles()));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/purge-fails-with-stated-room.md")
+  void purgeTakesLittleMoreRoomThanTheIndexThatItMakes() {
+    cluster.load(List.of(new Cohort(CohortSpec.related(4, 300_000)).sample(5)));
+    long before = bytesOfFiles();
+    var most = new LongAccumulator(Math::max, 0);
+    cluster.beforeCall = _ -> most.accumulate(bytesOfFiles());
+
+    purge(false);
+
+    long taken = Math.max(most.get(), bytesOfFiles()) - before;
+    cleanUp();
+    assertTrue(taken <= 1.1 * bytesOfFiles(), taken + " bytes for " + bytesOfFiles());
+  }
+
+  private long bytesOfFiles() {
+    return cluster.nodes.stream()
+        .flatMap(
+            node -> Streams.stream(FILES.breadthFirst(node.store.folder().resolve("..").toFile())))
+        .filter(File::isFile)
+        .mapToLong(File::length)
+        .sum();
   }
 
   private boolean mapsDeletedFiles() {
