@@ -80,6 +80,8 @@ paths:
       responses:
         "200":
           description: The oldest first
+          headers:
+            Seqshard-Unheard-Nodes: { schema: { type: string }, description: "The nodes that did not answer, if any. Their queries are not listed." }
           content:
             application/json:
               schema:

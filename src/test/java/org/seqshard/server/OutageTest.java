@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,9 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.routes.ClusterStatus;
+import org.seqshard.server.routes.RunningQueryRoutes;
+import org.seqshard.tools.client.Answer;
+import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 import org.seqshard.tools.client.Readiness;
 import org.seqshard.tools.synth.Cohort;
@@ -53,6 +57,23 @@ class OutageTest {
               .collect(Collectors.toSet()),
           ((List<?>) refusal.details().get("missing_ranges"))
               .stream().map(r -> ((Map<?, ?>) r).get("id")).collect(Collectors.toSet()));
+    }
+  }
+
+  @Test
+  void listOfQueriesNamesTheNodesThatItLacks() throws IOException {
+    try (var cluster = new TestCluster(folder, 2)) {
+      cluster.await(status -> status.problems().isEmpty());
+      assertEquals(Optional.empty(), unheardNodes(cluster));
+      cluster.stop(1);
+
+      assertEquals(Optional.of(cluster.name(1)), unheardNodes(cluster));
+    }
+  }
+
+  private static Optional<String> unheardNodes(TestCluster cluster) throws IOException {
+    try (Answer answer = cluster.client().send(Call.get("/v1/queries"))) {
+      return answer.header(RunningQueryRoutes.UNHEARD);
     }
   }
 

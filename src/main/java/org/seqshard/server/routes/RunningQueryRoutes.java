@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Caller;
@@ -15,6 +16,9 @@ import org.seqshard.wire.QueryCancellation;
 
 /** Lists and cancels the queries of the whole cluster. A reader sees only the reader's own. */
 public record RunningQueryRoutes(Catalog catalog, Activities activities) {
+  /** The header that names the nodes whose queries a list lacks. */
+  public static final String UNHEARD = "Seqshard-Unheard-Nodes";
+
   /** The id reads {@code NUMBER@NODE}. */
   public record Running(String id, String user, String state, long millis, String sql) {}
 
@@ -27,7 +31,13 @@ public record RunningQueryRoutes(Catalog catalog, Activities activities) {
   private void list(Exchange exchange) throws IOException {
     Caller caller = exchange.caller();
     List<Running> running = new ArrayList<>();
-    for (var report : activities.gather().entrySet()) {
+    var reports = activities.gather();
+    var unheard = new TreeSet<>(catalog.current().nodes().keySet());
+    unheard.removeAll(reports.keySet());
+    if (!unheard.isEmpty()) {
+      exchange.setHeader(UNHEARD, String.join(", ", unheard));
+    }
+    for (var report : reports.entrySet()) {
       for (var query : report.getValue().getQueriesList()) {
         if (caller.access() == Access.ADMIN || query.getUser().equals(caller.name())) {
           String id = query.getId() + "@" + report.getKey();

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.server.routes.RunningQueryRoutes;
 import org.seqshard.server.routes.RunningQueryRoutes.Running;
+import org.seqshard.tools.client.Answer;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 import picocli.CommandLine.Command;
@@ -26,9 +28,10 @@ final class QueriesCommand implements Callable<Integer> {
         client.send(Call.delete("/v1/queries").with("id", cancel)).close();
         System.out.println("Cancelled " + cancel);
       } else {
+        Answer answer = client.send(Call.get("/v1/queries"));
         Terminal.table(
             List.of("id", "user", "state", "seconds", "sql"),
-            Stream.of(client.send(Call.get("/v1/queries")).json(Running[].class))
+            Stream.of(answer.json(Running[].class))
                 .map(
                     q ->
                         List.of(
@@ -38,6 +41,12 @@ final class QueriesCommand implements Callable<Integer> {
                             q.millis() / 1000.0,
                             q.sql().replaceAll("\\s+", " ")))
                 .toList());
+        answer
+            .header(RunningQueryRoutes.UNHEARD)
+            .ifPresent(
+                nodes ->
+                    System.err.println(
+                        "These nodes did not answer, so their queries are not listed: " + nodes));
       }
     }
     return ExitCode.OK;

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ public final class Answer implements AutoCloseable {
   /** The dataset version that a query read. */
   public long version() {
     return response.headers().firstValueAsLong("Seqshard-Version").orElseThrow();
+  }
+
+  public Optional<String> header(String name) {
+    return response.headers().firstValue(name);
   }
 
   /** The body as a stream, which throws IOException if the transfer breaks. */
