@@ -21,4 +21,4 @@ Found by an independent model-run tester of the fixes. [Charging for replies](re
 
 **Cost.** Queries can hold a sixteenth of the heap more.
 
-**Left.** Listings that have begun and then all need large sorts could wait for each other for ever. So if they would need over 307 MiB together, the last to ask still breaks.
+**Left.** Listings that have begun and then all need large sorts could wait for each other for ever. So if they would need over 320 MiB together, the last to ask still breaks.

@@ -22,7 +22,7 @@ public final class MemoryBudget {
   private static final long SMALL_BYTES = 256 << 10;
 
   /** A user may hold so many times what is left free, so some is always left for the next. */
-  private static final int TIMES_THE_FREE = 4;
+  private static final int TIMES_THE_FREE = 5;
 
   private static final long LOOK_NANOS = 10_000_000;
 

@@ -24,8 +24,8 @@ class MemoryBudgetTest {
   void oneUsersQueriesLeaveRoomForAnothers() {
     while (lease(query("ada")).tryTake(MIB)) {}
 
-    assertTrue(lease(query("bob")).tryTake(60 * MIB));
-    assertTrue(lease(query("cy")).tryTake(12 * MIB));
+    assertTrue(lease(query("bob")).tryTake(50 * MIB));
+    assertTrue(lease(query("cy")).tryTake(10 * MIB));
   }
 
   @Test

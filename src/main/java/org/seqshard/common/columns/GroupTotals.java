@@ -74,6 +74,10 @@ public final class GroupTotals {
       memory.close();
       throw e;
     }
+    if (totals.groups > SMALL_KEYS) {
+      // A sort of the groups comes out of the same query's memory.
+      memory.give(totals.keepOnlyTotals());
+    }
     RowSource rows = totals.rows(4 * RowBatch.USUAL_ROWS);
     return new RowSource() {
       @Override
@@ -205,6 +209,15 @@ public final class GroupTotals {
       }
       slots[slot] = group + 1;
     }
+  }
+
+  /** Nothing can be added afterwards. Returns the bytes that this frees. */
+  private long keepOnlyTotals() {
+    long freed = (long) slots.length * Integer.BYTES;
+    slots = new int[0];
+    freed += (long) (cells.length - groups * width) * Long.BYTES;
+    cells = Arrays.copyOf(cells, groups * width);
+    return freed + codes.stream().mapToLong(KeyCodes::keepOnlyValues).sum();
   }
 
   public int size() {

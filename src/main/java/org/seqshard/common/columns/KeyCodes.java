@@ -14,8 +14,11 @@ final class KeyCodes {
   /** A value's entries in the map and the lists, and the headers of its text and its UTF-8. */
   private static final long VALUE_BYTES = 128;
 
+  /** The map's part of that. */
+  private static final long ENTRY_BYTES = 56;
+
   private final LongConsumer hold;
-  private final Map<Object, Integer> codeByValue = new HashMap<>();
+  private Map<Object, Integer> codeByValue = new HashMap<>();
   private final List<Object> values = new ArrayList<>();
   private Class<? extends Column> shape = Column.Longs.class;
   private TextTable table = new TextTable(List.of());
@@ -41,6 +44,12 @@ final class KeyCodes {
     hold.accept(VALUE_BYTES + 2L * value.toString().length());
     values.add(value);
     return values.size() - 1;
+  }
+
+  /** Nothing can be encoded afterwards. Returns the bytes that this frees. */
+  long keepOnlyValues() {
+    codeByValue = Map.of();
+    return ENTRY_BYTES * values.size();
   }
 
   Column decode(long[] codes) {

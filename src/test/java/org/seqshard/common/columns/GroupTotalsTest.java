@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,6 +100,20 @@ class GroupTotalsTest {
     var batch = new RowBatch(keys.length, List.of(new Column.Longs(keys)));
 
     assertEquals(ErrorCode.TOO_LARGE, refusal(() -> new GroupTotals(1, 0).add(batch)));
+  }
+
+  @Test
+  void groupsThatAreSummedLeaveRoomToSortThem() {
+    var budget = new MemoryBudget(256 << 20, 256 << 20);
+    try (RowSource totals = sumOfNames(200_000, budget);
+        var sort = budget.new Lease("ORDER BY")) {
+      assertTrue(sort.tryTake((256 << 20) - 200_000 * 120));
+      int rows = 0;
+      for (RowBatch batch = totals.next(); batch != null; batch = totals.next()) {
+        rows += batch.rows();
+      }
+      assertEquals(200_000, rows);
+    }
   }
 
   private static RowSource sumOfNames(int names, MemoryBudget budget) {
