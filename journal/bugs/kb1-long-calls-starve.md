@@ -23,6 +23,15 @@ A second suspect was real by reading. A heavy query rests in proportion to the t
 
 Each is one run. **None reached the deadline, before or after,** so the long waits were reproduced but not the failure itself, and it is an inference that they have one cause. `faults run --only KILL_ALL` showed nothing on either build: it kills again within 40 s, before any query can time out. The first report also says that queries stood on after the traffic had stopped, which starvation alone does not explain. We looked again for a turn that is held across a wait, and found none.
 
+The harness later learned to pin nodes and to stay calm after a fault. Both seeds were run again on the fixed build with `--rough --only KILL_ALL --isolate --calm 80`, two nodes sharing a core, and other work on all the cores. No query timed out or got 429.
+
+| seed | nodes | answers | the longest query, during the restart |
+| --- | --- | --- | --- |
+| 5320 | 5 | 9,414 | 28.1 s |
+| 5314 | 6 | 8,687 | 12.2 s |
+
+Seed 5314 kept every rule. Seed 5320 broke `LOADS_MAKE_PROGRESS`; see [the sixth check](../fault-findings.md#the-sixth-check).
+
 The test was seen to fail with the fix switched off: the long call got 1 ms of 3 s.
 
 **Cost.** While long calls wait, short ones get two thirds of a saturated lane, where they had all of it.

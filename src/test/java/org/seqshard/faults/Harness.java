@@ -3,6 +3,7 @@ package org.seqshard.faults;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -62,7 +63,12 @@ public final class Harness {
           int deepAt,
       @Option(names = "--cache-bytes", description = "As for a node.") @Nullable Long cacheBytes,
       @Option(names = "--cores", split = ",", description = "Pin each node to one, in turn.")
-          @Nullable List<Integer> cores)
+          @Nullable List<Integer> cores,
+      @Option(
+              names = "--calm",
+              defaultValue = "0",
+              description = "Seconds to add after each fault.")
+          int calm)
       throws Exception {
     List<Fault> kinds = only == null ? List.of(Fault.values()) : only;
     Path app = Path.of(System.getProperty("seqshard.app"));
@@ -81,7 +87,7 @@ public final class Harness {
                           workload,
                           new Inspector(target.admin(), recorder),
                           new SplittableRandom(run.seed))
-                      .rage(kinds, duration));
+                      .rage(kinds, duration, Duration.ofSeconds(calm)));
     }
     return Run.judge(history);
   }

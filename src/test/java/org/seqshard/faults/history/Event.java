@@ -3,6 +3,7 @@ package org.seqshard.faults.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are microseconds since the start, on one monotonic clock. */
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(Event.Began.class),
   @JsonSubTypes.Type(Event.Asked.class),
+  @JsonSubTypes.Type(Event.Outage.class),
   @JsonSubTypes.Type(Event.Changed.class),
   @JsonSubTypes.Type(Event.Counted.class),
   @JsonSubTypes.Type(Event.Purged.class),
@@ -41,6 +43,7 @@ public sealed interface Event {
       long start,
       long end,
       int node,
+      Asker asker,
       String sql,
       String search,
       @Nullable Long at,
@@ -48,6 +51,14 @@ public sealed interface Event {
       @Nullable Long version,
       @Nullable Rows answer,
       @Nullable Failure failure)
+      implements Event {}
+
+  /**
+   * A query that reads every bin range, sent while the same nodes stayed dead.
+   *
+   * @param lost the ids of the ranges that it needs and that have no replica alive
+   */
+  record Outage(long time, int node, Set<Integer> lost, @Nullable Failure failure)
       implements Event {}
 
   /** One run of a client command. An edit is run again until it has a version. */
@@ -71,9 +82,18 @@ public sealed interface Event {
   record Revoked(long start, long end, int node, String call, @Nullable Failure failure)
       implements Event {}
 
-  /** Lasts until the cluster has recovered from it. */
-  record Fault(long start, long end, String kind, List<Integer> nodes, String detail)
-      implements Event {}
+  /**
+   * Lasts until the cluster has recovered from it.
+   *
+   * @param names those of its nodes, as replicas have them
+   */
+  record Fault(
+      long start, long end, String kind, List<Integer> nodes, List<String> names, String detail)
+      implements Event {
+    public boolean overlaps(long from, long to) {
+      return start <= to && from <= end;
+    }
+  }
 
   record Exported(String sample, String digest) implements Event {}
 

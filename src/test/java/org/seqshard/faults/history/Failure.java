@@ -1,6 +1,8 @@
 package org.seqshard.faults.history;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -8,11 +10,21 @@ import org.seqshard.common.SeqshardException;
  * Why a call gave no result.
  *
  * @param replied whether a node said so, as opposed to a connection that failed
- * @param missingRanges how many the reply named
+ * @param missingRanges the replicas of each range that the reply named, by its id
  */
-public record Failure(ErrorCode code, boolean replied, int missingRanges, String message) {
+public record Failure(
+    ErrorCode code, boolean replied, Map<Integer, List<String>> missingRanges, String message) {
   public static Failure of(SeqshardException e) {
-    int missing = e.details().get("missing_ranges") instanceof List<?> ranges ? ranges.size() : 0;
+    Map<Integer, List<String>> missing = new TreeMap<>();
+    if (e.details().get("missing_ranges") instanceof List<?> ranges) {
+      for (Object range : ranges) {
+        if (range instanceof Map<?, ?> named
+            && named.get("id") instanceof Number id
+            && named.get("replicas") instanceof List<?> replicas) {
+          missing.put(id.intValue(), replicas.stream().map(String::valueOf).toList());
+        }
+      }
+    }
     return new Failure(e.code(), e.getCause() == null, missing, e.getMessage());
   }
 

@@ -26,6 +26,7 @@ public enum Fault {
   PAUSE_TWO(Reach.TWO),
   KILL_TWO_WIPE_ONE(Reach.TWO),
   KILL_THEN_WIPE_ANOTHER(Reach.TWO),
+  KILL_EVERY_REPLICA(Reach.ALL),
   KILL_ALL(Reach.ALL),
   KILL_ALL_WIPE_ONE(Reach.ALL),
   KILL_ALL_ROLL_ONE_BACK(Reach.ALL),
@@ -118,6 +119,7 @@ public enum Fault {
         Damage.flipSilently(victim, 300, scene.random());
         scene.lingerUpTo(10);
       }
+      case KILL_EVERY_REPLICA -> Plots.killEveryReplica(scene);
       case FLOOD -> Plots.flood(scene);
       case KILL_DURING_BACKUP -> Plots.killDuringBackup(scene);
       case KILL_ALL_RECOVER_WITHOUT_ONE -> Plots.recoverWithoutOne(scene);

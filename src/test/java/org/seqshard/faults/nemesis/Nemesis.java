@@ -17,7 +17,7 @@ import org.seqshard.tools.client.Call;
 public record Nemesis(
     Cluster cluster, Workload workload, Inspector inspector, SplittableRandom random) {
   /** Stops early if the cluster does not recover, since one more fault might rightly lose data. */
-  public void rage(List<Fault> kinds, Duration duration) {
+  public void rage(List<Fault> kinds, Duration duration, Duration calm) {
     long deadline = System.nanoTime() + duration.toNanos();
     List<Fault> deck = new ArrayList<>();
     boolean whole = inspector.awaitWhole("the start");
@@ -28,6 +28,7 @@ public record Nemesis(
       }
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(random.nextInt(3000)));
       whole = inflict(deck.removeLast());
+      Uninterruptibles.sleepUninterruptibly(calm);
     }
   }
 
@@ -61,7 +62,8 @@ public record Nemesis(
     }
     cluster.startAll();
     boolean whole = inspector.awaitWhole(fault.name());
-    recorder.add(new Event.Fault(start, recorder.now(), fault.name(), nodes, detail));
+    List<String> names = victims.stream().map(victim -> victim.addresses().name()).toList();
+    recorder.add(new Event.Fault(start, recorder.now(), fault.name(), nodes, names, detail));
     return whole;
   }
 

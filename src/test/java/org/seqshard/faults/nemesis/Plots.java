@@ -13,10 +13,12 @@ import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.workload.Backup;
 import org.seqshard.faults.workload.Inspector;
 import org.seqshard.faults.workload.Target;
+import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.tools.client.Call;
 
 /** Faults of several steps. */
@@ -25,6 +27,9 @@ final class Plots {
   private static final int BLOWS_IN_A_STORM = 20;
   private static final Duration STALL = Duration.ofSeconds(22);
   private static final int HUNG_DISK_EXIT_CODE = 1;
+
+  /** Until leases have run out and what was under way has ended. */
+  private static final Duration OUTAGE_SETTLES = Duration.ofSeconds(10);
 
   private Plots() {}
 
@@ -137,6 +142,22 @@ final class Plots {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * A range with no replica alive cannot change, so there is one right error on each other node.
+   */
+  static void killEveryReplica(Scene scene) {
+    List<ClusterStatus.Range> bins =
+        scene.inspector().status(scene.victim().addresses().url()).ranges().stream()
+            .filter(range -> range.kind().equals("bin"))
+            .toList();
+    Set<String> dead = Set.copyOf(bins.get(scene.random().nextInt(bins.size())).replicas());
+    List<Machine> replicas =
+        scene.victims().stream().filter(m -> dead.contains(m.addresses().name())).toList();
+    replicas.parallelStream().forEach(Machine::kill);
+    Uninterruptibles.sleepUninterruptibly(OUTAGE_SETTLES);
+    scene.cluster().without(replicas).forEach(m -> scene.inspector().askInOutage(m.index(), dead));
   }
 
   static void flood(Scene scene) {

@@ -21,6 +21,11 @@ record FailureRules(
   /** After these the node that was struck must answer like any other. */
   private static final Set<String> BORNE = Set.of("DAMAGE_FILES", "FLIP_BITS", "FLOOD");
 
+  /** Whether the fault may rightly fail or hold up any query to this node. */
+  static boolean disables(Event.Fault fault, int node) {
+    return !BORNE.contains(fault.kind()) && fault.nodes().contains(node);
+  }
+
   List<Finding> findings() {
     List<Finding> findings = new ArrayList<>();
     for (Event event : history.events()) {
@@ -55,12 +60,10 @@ record FailureRules(
     List<Event.Fault> active = during(asked.start(), asked.end());
     boolean nodeSound =
         history.run().faultsKnown()
-            && active.stream()
-                .filter(fault -> !BORNE.contains(fault.kind()))
-                .noneMatch(fault -> fault.nodes().contains(asked.node()));
+            && active.stream().noneMatch(fault -> disables(fault, asked.node()));
     boolean named =
         switch (failure.code()) {
-          case RANGES_UNAVAILABLE -> failure.missingRanges() > 0;
+          case RANGES_UNAVAILABLE -> !failure.missingRanges().isEmpty();
           case NO_QUORUM -> true;
           // A transfer that has begun can only be cut.
           case UNAVAILABLE -> !nodeSound || asked.version() != null;
@@ -98,7 +101,7 @@ record FailureRules(
   }
 
   private List<Event.Fault> during(long start, long end) {
-    return faults.stream().filter(fault -> fault.start() <= end && start <= fault.end()).toList();
+    return faults.stream().filter(fault -> fault.overlaps(start, end)).toList();
   }
 
   /** Faults never overlap each other. */

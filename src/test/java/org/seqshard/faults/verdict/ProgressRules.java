@@ -36,7 +36,7 @@ record ProgressRules(History history) {
   private boolean isBearable(long start, long end) {
     return history.run().faultsKnown()
         && history.all(Event.Fault.class).stream()
-            .filter(fault -> fault.start() <= end && start <= fault.end())
+            .filter(fault -> fault.overlaps(start, end))
             .allMatch(fault -> fault.nodes().size() == 1 || BEARABLE.contains(fault.kind()));
   }
 }

@@ -23,8 +23,10 @@ public record Verdict(History history, List<Finding> findings) {
     List<Finding> findings = new ArrayList<>();
     findings.addAll(new AnswerRules(history, timeline).findings());
     findings.addAll(new VersionRules(history, timeline, sightings).findings());
-    findings.addAll(
-        new FailureRules(history, history.all(Event.Fault.class), timeline, sightings).findings());
+    List<Event.Fault> faults = history.all(Event.Fault.class);
+    findings.addAll(new FailureRules(history, faults, timeline, sightings).findings());
+    findings.addAll(new RangeRules(history, faults).findings());
+    findings.addAll(new DelayRules(history, faults).findings());
     findings.addAll(new CopyRules(history).findings());
     findings.addAll(new ProgressRules(history).findings());
     return new Verdict(history, findings);
@@ -47,6 +49,7 @@ public record Verdict(History history, List<Finding> findings) {
         "revoked  "
             + tally(Event.Revoked.class, e -> e.failure() == null ? "served" : e.failure().kind()));
     out.println("counts   " + history.all(Event.Counted.class).size());
+    out.println("outages  " + history.all(Event.Outage.class).size());
     out.println("exports  " + history.all(Event.Exported.class).size());
     for (Promise promise : Promise.values()) {
       List<Finding> broken = findings.stream().filter(f -> f.promise() == promise).toList();

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.faults.history.Asker;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Failure;
@@ -31,22 +33,30 @@ class VerdictTest {
   }
 
   private static Event failed(long start, Edit edit, ErrorCode code) {
-    return new Event.Changed(start, start + 10, edit, null, new Failure(code, true, 0, ""));
+    return new Event.Changed(start, start + 10, edit, null, new Failure(code, true, Map.of(), ""));
   }
 
   private static Event answered(long start, long version, String... names) {
     var lines = Stream.concat(Stream.of("sample\ttags"), Stream.of(names).map(n -> n + "\t0"));
     return new Event.Asked(
-        start, start + 1, 0, SQL, "auto", null, false, version, Rows.of(lines), null);
+        start, start + 1, 0, Asker.PROMPT, SQL, "auto", null, false, version, Rows.of(lines), null);
   }
 
-  private static Event unanswered(long start, ErrorCode code, int missingRanges) {
-    var failure = new Failure(code, true, missingRanges, "");
-    return new Event.Asked(start, start + 1, 0, SQL, "auto", null, false, null, null, failure);
+  private static Event unanswered(long start, ErrorCode code, String... replicas) {
+    Map<Integer, List<String>> missing =
+        replicas.length == 0 ? Map.of() : Map.of(7, List.of(replicas));
+    var failure = new Failure(code, true, missing, "");
+    return new Event.Asked(
+        start, start + 1, 0, Asker.PROMPT, SQL, "auto", null, false, null, null, failure);
   }
 
   private static Event fault(Integer... nodes) {
-    return new Event.Fault(15, 100, "KILL", List.of(nodes), "");
+    return fault(100, "KILL", nodes);
+  }
+
+  private static Event fault(long end, String kind, Integer... nodes) {
+    return new Event.Fault(
+        15, end, kind, List.of(nodes), Stream.of(nodes).map(n -> "n" + n).toList(), "");
   }
 
   private static List<Promise> broken(Event... more) throws IOException {
@@ -114,7 +124,7 @@ class VerdictTest {
     Event[] slowLoad = {
       failed(20, BATCH, ErrorCode.OUTCOME_UNKNOWN), acknowledged(minute, BATCH, 2)
     };
-    Event inTurn = new Event.Fault(15, minute, "ONE_AFTER_ANOTHER", List.of(0, 1, 2), "");
+    Event inTurn = fault(minute, "ONE_AFTER_ANOTHER", 0, 1, 2);
 
     assertEquals(List.of(Promise.LOADS_MAKE_PROGRESS), broken(inTurn, slowLoad[0], slowLoad[1]));
     assertEquals(List.of(), broken(fault(1, 2), slowLoad[0], slowLoad[1]));
@@ -122,26 +132,66 @@ class VerdictTest {
 
   @Test
   void missingRangesMustBeNamed() throws IOException {
-    assertEquals(List.of(), broken(fault(1, 2), unanswered(20, ErrorCode.RANGES_UNAVAILABLE, 3)));
+    assertEquals(
+        List.of(), broken(fault(1, 2), unanswered(20, ErrorCode.RANGES_UNAVAILABLE, "n1", "n2")));
     assertEquals(
         List.of(Promise.FAILURES_ARE_NAMED),
-        broken(fault(1, 2), unanswered(20, ErrorCode.RANGES_UNAVAILABLE, 0)));
+        broken(fault(1, 2), unanswered(20, ErrorCode.RANGES_UNAVAILABLE)));
+  }
+
+  @Test
+  void rangeWithASoundReplicaMustNotBeNamed() throws IOException {
+    Event named = unanswered(20, ErrorCode.RANGES_UNAVAILABLE, "n1", "n3");
+
+    assertEquals(List.of(Promise.NAMED_RANGES_ARE_LOST), broken(fault(1, 2), named));
+    assertEquals(List.of(), broken(fault(0, 2), named));
+  }
+
+  @Test
+  void outageMustNameExactlyTheLostRanges() throws IOException {
+    var both =
+        new Failure(
+            ErrorCode.RANGES_UNAVAILABLE, true, Map.of(7, List.of("n1"), 8, List.of("n1")), "");
+
+    assertEquals(List.of(), broken(new Event.Outage(20, 0, Set.of(7, 8), both)));
+    for (Event wrong :
+        List.of(
+            new Event.Outage(20, 0, Set.of(7), both),
+            new Event.Outage(20, 0, Set.of(7, 8, 9), both),
+            new Event.Outage(20, 0, Set.of(7), null))) {
+      assertEquals(List.of(Promise.NAMED_RANGES_ARE_LOST), broken(wrong));
+    }
+  }
+
+  @Test
+  void onlyItsOwnNodesFaultOrOneOfSeveralExcusesALateAnswer() throws IOException {
+    long second = 1_000_000;
+    Rows rows = Rows.of(Stream.of("sample\ttags", "a\t0"));
+    Event slow =
+        new Event.Asked(20, 20 * second, 0, Asker.PROMPT, SQL, "auto", null, false, 1L, rows, null);
+    var late = List.of(Promise.ANSWERS_IN_TIME);
+
+    assertEquals(late, broken(slow));
+    assertEquals(late, broken(fault(19 * second, "KILL", 1), slow));
+    assertEquals(late, broken(fault(19 * second, "FLOOD", 0), slow));
+    assertEquals(late, broken(fault(4 * second, "KILL_ALL", 0, 1, 2), slow));
+    assertEquals(List.of(), broken(fault(6 * second, "KILL_TWO", 1, 2), slow));
+    assertEquals(List.of(), broken(fault(6 * second, "PAUSE", 0), slow));
   }
 
   @Test
   void nodeWithDamagedFilesMustStillAnswer() throws IOException {
-    var flips = new Event.Fault(15, 100, "FLIP_BITS", List.of(0), "");
+    var flips = fault(100, "FLIP_BITS", 0);
     assertEquals(
-        List.of(Promise.FAILURES_ARE_NAMED),
-        broken(flips, unanswered(20, ErrorCode.UNAVAILABLE, 0)));
+        List.of(Promise.FAILURES_ARE_NAMED), broken(flips, unanswered(20, ErrorCode.UNAVAILABLE)));
   }
 
   @Test
   void onlyTheFaultyNodeMayFail() throws IOException {
-    assertEquals(List.of(), broken(fault(0), unanswered(20, ErrorCode.NO_QUORUM, 0)));
+    assertEquals(List.of(), broken(fault(0), unanswered(20, ErrorCode.NO_QUORUM)));
     assertEquals(
         List.of(Promise.ONE_FAULT_IS_HIDDEN),
-        broken(fault(1), unanswered(20, ErrorCode.NO_QUORUM, 0)));
+        broken(fault(1), unanswered(20, ErrorCode.NO_QUORUM)));
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
+import org.seqshard.faults.history.Asker;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Failure;
 
@@ -20,7 +21,6 @@ record Flood(Session session, Questions questions, int node, SplittableRandom ra
   private static final int HEAVY_CLIENTS = 80;
 
   private static final Duration LENGTH = Duration.ofSeconds(10);
-  private static final Duration DAWDLE = Duration.ofMillis(500);
 
   private record Sender(Reader reader, boolean heavy) {}
 
@@ -45,8 +45,8 @@ record Flood(Session session, Questions questions, int node, SplittableRandom ra
     while (System.nanoTime() < endNanos) {
       Event.Asked asked =
           sender.heavy()
-              ? reader.send(node, reader.pick(questions.heavy()), null, DAWDLE, false)
-              : reader.send(node, reader.pick(questions.light()), null, Duration.ZERO, false);
+              ? reader.send(node, reader.pick(questions.heavy()), null, Asker.SLOW_FLOOD, false)
+              : reader.send(node, reader.pick(questions.light()), null, Asker.FLOOD, false);
       Failure failure = asked.failure();
       if (failure != null && failure.code() == ErrorCode.OVERLOADED) {
         return 1;

@@ -1,15 +1,18 @@
 package org.seqshard.faults.workload;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.stream.Collectors.toCollection;
 
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.faults.history.Event;
+import org.seqshard.faults.history.Failure;
 import org.seqshard.faults.history.Recorder;
 import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.tools.client.Call;
@@ -20,6 +23,8 @@ import org.seqshard.upkeep.ClusterCheck;
 public record Inspector(Client client, Recorder recorder) {
   /** What the docs allow a repair. */
   private static final Duration RECOVERY = Duration.ofMinutes(2);
+
+  private static final String SCAN = "SELECT count(*) FROM matches WHERE motif = 'GATTACA'";
 
   /** Every node serves, and every file is sound on as many nodes as a load needs. */
   public boolean awaitWhole(String occasion) {
@@ -48,6 +53,28 @@ public record Inspector(Client client, Recorder recorder) {
 
   public ClusterStatus status(URI node) {
     return client.send(node, Call.get("/v1/status")).json(ClusterStatus.class);
+  }
+
+  /** A scan needs every bin range. Without a majority the error names the other kind too. */
+  public void askInOutage(int node, Set<String> dead) {
+    URI url = client.nodes().get(node);
+    ClusterStatus status = status(url);
+    var voters = status.nodes().stream().filter(ClusterStatus.Node::voter).toList();
+    boolean majority =
+        2 * voters.stream().filter(v -> !dead.contains(v.name())).count() > voters.size();
+    Set<Integer> lost =
+        status.ranges().stream()
+            .filter(range -> dead.containsAll(range.replicas()))
+            .filter(range -> !majority || range.kind().equals("bin"))
+            .map(ClusterStatus.Range::id)
+            .collect(toCollection(TreeSet::new));
+    Failure failure = null;
+    try {
+      var _ = client.send(url, Client.queryCall(SCAN).with("search", "scan")).text();
+    } catch (SeqshardException e) {
+      failure = Failure.of(e);
+    }
+    recorder.add(new Event.Outage(recorder.now(), node, lost, failure));
   }
 
   /** Five nodes or more keep a third copy, whose lack {@code status} does not call a problem. */

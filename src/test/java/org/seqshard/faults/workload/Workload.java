@@ -19,6 +19,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.faults.history.Asker;
 import org.seqshard.faults.history.Edit;
 import org.seqshard.faults.history.Event;
 import org.seqshard.faults.history.Genomes;
@@ -33,7 +34,7 @@ import org.seqshard.tools.client.SentSamples;
 
 /** Runs all the clients at once. */
 public final class Workload implements AutoCloseable {
-  private static final Duration DAWDLE = Duration.ofSeconds(2);
+  private static final Duration CONTEST_GAP = Duration.ofSeconds(2);
   private static final Duration PROBE_GAP = Duration.ofMillis(200);
   private static final Duration LULL = Duration.ofSeconds(25);
   private static final int CLEAN_UP_SECONDS = 100;
@@ -93,12 +94,12 @@ public final class Workload implements AutoCloseable {
     for (int i = 0; i < 2 * nodes; i++) {
       int node = i % nodes;
       var reader = new Reader(session, random.split());
-      loop(() -> reader.askAny(node, questions.light(), Duration.ZERO));
+      loop(() -> reader.askAny(node, questions.light(), Asker.PROMPT));
     }
     SplittableRandom probes = random.split();
     loop(() -> probe(probes.split(), nodes));
     var slow = new Reader(session, random.split());
-    loop(() -> slow.askAny(slow.random().nextInt(nodes), questions.heavy(), DAWDLE));
+    loop(() -> slow.askAny(slow.random().nextInt(nodes), questions.heavy(), Asker.SLOW));
     for (String name : List.of("a", "b")) {
       var edits = new Edits(name, random.split());
       loopWhile(() -> make(edits.next()));
@@ -131,7 +132,7 @@ public final class Workload implements AutoCloseable {
     probesInFlight.incrementAndGet();
     threads.execute(
         () -> {
-          reader.askAny(dice.nextInt(nodes), questions.light(), Duration.ZERO);
+          reader.askAny(dice.nextInt(nodes), questions.light(), Asker.PROMPT);
           probesInFlight.decrementAndGet();
         });
     sleepUninterruptibly(PROBE_GAP);
@@ -162,7 +163,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private boolean contest(Edits edits) {
-    sleepUninterruptibly(DAWDLE);
+    sleepUninterruptibly(CONTEST_GAP);
     return resting || rival.settle(edits.retagContested());
   }
 
@@ -214,7 +215,7 @@ public final class Workload implements AutoCloseable {
   public void readRestored(Client restored, long version, SplittableRandom dice) {
     var reader = new Reader(session.through(restored), dice);
     for (String sql : Iterables.concat(questions.light(), questions.heavy())) {
-      reader.ask(0, sql, version, Duration.ZERO, true);
+      reader.ask(0, sql, version, Asker.PROMPT, true);
     }
   }
 
@@ -252,7 +253,7 @@ public final class Workload implements AutoCloseable {
     for (int node = 0; node < client.nodes().size(); node++) {
       for (List<String> some : List.of(questions.light(), questions.heavy())) {
         for (String sql : some) {
-          reader.ask(node, sql, null, Duration.ZERO, true);
+          reader.ask(node, sql, null, Asker.PROMPT, true);
         }
       }
     }
