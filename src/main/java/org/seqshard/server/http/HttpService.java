@@ -1,5 +1,7 @@
 package org.seqshard.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.helidon.common.tls.Tls;
 import io.helidon.webserver.WebServer;
@@ -27,6 +29,7 @@ import org.slf4j.LoggerFactory;
 /** A node's HTTP port. */
 public final class HttpService implements AutoCloseable {
   private static final int CONNECTIONS = 4096;
+  private static final int HANDSHAKES_A_CORE = 4;
   private static final long AUDIT_FILE_BYTES = 64 << 20;
   private static final Duration TICK = Duration.ofMillis(200);
   private static final Logger LOG = LoggerFactory.getLogger(HttpService.class);
@@ -36,6 +39,7 @@ public final class HttpService implements AutoCloseable {
   private final InetSocketAddress address;
   private final AuditLog audit;
   private final Dispatcher dispatcher;
+  private final @Nullable Tls tls;
   private final IntFunction<WebServer> serverAt;
   private volatile WebServer server;
   private final Chores chores = new Chores(Chores.STEADY_CLOCK);
@@ -70,7 +74,8 @@ public final class HttpService implements AutoCloseable {
     FunctionCounter.builder("seqshard.audit.lost.lines", audit, AuditLog::lostLines)
         .register(meters);
     address = port.address;
-    serverAt = number -> server(port, number, dispatcher);
+    tls = port.tls == null ? null : port.tls.get();
+    serverAt = number -> server(port, number);
     server = serverAt.apply(address.getPort());
     chores.repeat("watching requests", TICK, this::inspectExchanges);
     chores.repeat("writing the audit log", TICK, audit::flush);
@@ -80,7 +85,7 @@ public final class HttpService implements AutoCloseable {
     }
   }
 
-  private static WebServer server(Port port, int number, Dispatcher dispatcher) {
+  private WebServer server(Port port, int number) {
     var config =
         WebServer.builder()
             .address(port.address.getAddress())
@@ -88,14 +93,16 @@ public final class HttpService implements AutoCloseable {
             .directHandlers(Failures.beforeRouting())
             .shutdownHook(false)
             .maxTcpConnections(mostConnections())
+            .backlog(CONNECTIONS)
             // Helidon's NIO sockets have no read timeout, and write 8 KB at a time.
             .useNio(false)
             .connectionOptions(
                 new TimedReads().tcpNoDelay(true).readTimeout(port.longestSilence).buildPrototype())
             .addConnectionSelector(new WatchedHttp1())
             .routing(routing -> routing.any(dispatcher));
-    if (port.tls != null) {
-      config.tls(port.tls.get());
+    if (tls != null) {
+      int turns = HANDSHAKES_A_CORE * Runtime.getRuntime().availableProcessors();
+      config.tls(GatedTls.over(tls, new HandshakeTurns(turns)));
     }
     return config.build();
   }
@@ -139,7 +146,7 @@ public final class HttpService implements AutoCloseable {
 
   /** Later connections get a fresh certificate, so none runs out however long the node runs. */
   void renew(Supplier<Tls> issuer) {
-    server.reloadTls(issuer.get());
+    requireNonNull(tls).reload(issuer.get());
   }
 
   private void renewHourly(Supplier<Tls> issuer) {

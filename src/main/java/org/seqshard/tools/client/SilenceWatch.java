@@ -1,5 +1,6 @@
 package org.seqshard.tools.client;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
@@ -9,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -48,6 +50,7 @@ final class SilenceWatch implements AutoCloseable {
   private final HttpClient http;
   private final Set<Wait> waits = ConcurrentHashMap.newKeySet();
   private final Set<Limit> limits = ConcurrentHashMap.newKeySet();
+  private final Map<URI, Stopwatch> sinceHeard = new ConcurrentHashMap<>();
   private final Set<URI> beingChecked = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
@@ -122,6 +125,16 @@ final class SilenceWatch implements AutoCloseable {
     return () -> limits.remove(limit);
   }
 
+  /** The node has replied to some call. */
+  void heard(URI node) {
+    sinceHeard.put(node, Stopwatch.createStarted());
+  }
+
+  boolean wasHeardWithin(URI node, Duration time) {
+    Stopwatch since = sinceHeard.get(node);
+    return since != null && since.elapsed().compareTo(time) < 0;
+  }
+
   private void checkSlowNodes() {
     limits.forEach(Limit::tick);
     for (Wait wait : waits) {
@@ -140,6 +153,9 @@ final class SilenceWatch implements AutoCloseable {
         http.sendAsync(request, BodyHandlers.discarding())
             .whenCompleteAsync(
                 (reply, failure) -> {
+                  if (failure == null) {
+                    heard(node);
+                  }
                   boolean gone =
                       failure != null
                           && failure.getCause() instanceof ConnectException

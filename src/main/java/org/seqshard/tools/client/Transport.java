@@ -35,6 +35,10 @@ import org.seqshard.tools.client.SilenceWatch.Sign;
 /** Sends one call to one node, and turns every way of failing into a SeqshardException. */
 final class Transport implements AutoCloseable {
   private static final Set<String> OPEN_TO_ALL = Set.of("/health", "/ready");
+  private static final Duration CONNECTING = Duration.ofSeconds(5);
+
+  /** A minute's worth. */
+  private static final int MOST_CONNECTIONS = 12;
 
   private final HttpClient http;
   private final SilenceWatch silence;
@@ -52,7 +56,7 @@ final class Transport implements AutoCloseable {
     this.http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(5))
+            .connectTimeout(CONNECTING)
             .sslContext(credentials.trust())
             .executor(this::execute)
             .build();
@@ -75,10 +79,10 @@ final class Transport implements AutoCloseable {
   /** Without TLS, only a listener that has proved itself gets a call, and never the token. */
   Answer send(URI node, Call call, Duration patience) {
     if (OPEN_TO_ALL.contains(call.target())) {
-      return send(node, call, null, patience);
+      return outlastCrowd(node, call, null, patience);
     }
     if (node.getScheme().equals("https")) {
-      return send(node, call, credentials.token(), patience);
+      return outlastCrowd(node, call, credentials.token(), patience);
     }
     Ticket kept = tickets.get(node);
     Ticket ticket = kept == null ? greet(node, patience) : kept;
@@ -108,6 +112,22 @@ final class Transport implements AutoCloseable {
           // The first try has read from the stream, which only the caller can start again.
           tickets.put(node, ticket);
           throw new NotSent(node + " has restarted.", e);
+        }
+      }
+    }
+  }
+
+  /** A node that is flooded with handshakes lets some wait, and is running all the same. */
+  private Answer outlastCrowd(URI node, Call call, @Nullable String bearer, Duration patience) {
+    for (int tried = 1; ; tried++) {
+      try {
+        return send(node, call, bearer, patience);
+      } catch (NotSent e) {
+        boolean crowdedOut =
+            e.getCause() instanceof HttpConnectTimeoutException
+                && silence.wasHeardWithin(node, CONNECTING);
+        if (!crowdedOut || call.isStreamed() || tried == MOST_CONNECTIONS) {
+          throw e;
         }
       }
     }
@@ -165,6 +185,7 @@ final class Transport implements AutoCloseable {
     }
     HttpResponse<InputStream> response =
         awaitHeaders(node, call, request.build(), question, patience);
+    silence.heard(node);
     Runnable giveUp = () -> IOUtils.closeQuietly(response.body());
     var answer =
         new Answer(

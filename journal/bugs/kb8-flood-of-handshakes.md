@@ -1,0 +1,40 @@
+# A flood of new TLS connections fails other users' queries
+
+**State:** partly fixed
+**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`; expected to fail: `HandshakeFloodTest.connectionIsNotBuriedByAFloodFromItsOwnAddress`
+
+The fault harness found it, and its rule was then eased. With the rule back and nodes pinned to a core each, it showed in the first run.
+
+## Cause
+
+Each connection computed its handshake at once, on a virtual thread of its own. With 1,380 of them, open connections waited for a carrier behind them all, and a new one came last. The client allows a connection 5 s, handshake included, and then asks whether the node is running. The node still computed the handshakes of those that had left.
+
+## Fix
+
+- A node computes four handshakes a core at a time. Addresses take turns, and each one's newest connection goes first. One whose client has left is dropped uncomputed. No turn is held while a client is awaited.
+- A client whose connection times out tries again, up to 12 times, if that node has replied to any of its calls or health checks meanwhile. A dead or paused node costs what it did.
+
+Helidon has no place to step in before a handshake, so the gate is the socket factory of a TLS context that wraps the real one.
+
+## Tries
+
+`faults run --seed 4105 --nodes 3 --only FLOOD --isolate --cores …`, one run each. Other work shared those cores, at a load average of 50 to 100 on 17, so the rows compare only roughly.
+
+| build | floods | other users' queries that failed | their longest | the flood's that failed, but for 429 |
+| --- | --- | --- | --- | --- |
+| before | 2 | 4 | 16.9 s | 2,842 |
+| the gate alone | 3 | 0 | 3.4 s | 4,916 |
+| and the client tries again after a passed health check | 2 | 1 | 13.5 s | 265 |
+| and after any reply | 3 | 0 | 8.5 s | 0 |
+
+I took the health check for proof enough that a node lives. But it needs a connection too, and a burst buries that like any other.
+
+Without the gate, its test saw 272 handshakes at once. Without the client's part, its test got "Cannot connect".
+
+## Cost
+
+Other users wait longer than with the gate alone, since the flood's queries now get in. Under a flood the oldest connections of its address are served last.
+
+## What is left
+
+Before a handshake nothing but the address tells users apart. A client at the flood's own address, as behind one proxy, can be buried by a burst that follows it. If it has no open connection and its health check is buried too, it gives up on that node after 5 s. An upload's connection is not tried again at the same node.

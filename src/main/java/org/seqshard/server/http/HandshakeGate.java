@@ -1,0 +1,123 @@
+package org.seqshard.server.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a server's TLS sockets, and lets only a few compute their handshakes at once. A thousand
+ * would take the carriers from open connections and other nodes, and the core from the compiler. No
+ * turn is held while a client is awaited.
+ */
+final class HandshakeGate extends SSLSocketFactory {
+  private static final int HELLO_BYTES = 4 << 10;
+  private static final Duration LOOK_EVERY = Duration.ofMillis(10);
+
+  /** A client that reads nothing could hold up the reply to its hello. */
+  private static final int MOST_LOOKS = 100;
+
+  private final SSLSocketFactory sockets;
+  private final HandshakeTurns turns;
+
+  HandshakeGate(SSLSocketFactory sockets, HandshakeTurns turns) {
+    this.sockets = sockets;
+    this.turns = turns;
+  }
+
+  /** Helidon calls this on the connection's thread, with nothing consumed. */
+  @Override
+  public Socket createSocket(Socket socket, @Nullable InputStream consumed, boolean autoClose)
+      throws IOException {
+    int first = socket.getInputStream().read();
+    if (first < 0) {
+      throw new EOFException();
+    }
+    turns.ask(socket.getInetAddress()).join();
+    var answered = new CountDownLatch(1);
+    Thread.startVirtualThread(() -> passTurn(socket, answered));
+    ByteBuffer hello = ByteBuffer.allocate(HELLO_BYTES).put((byte) first);
+    if (!readArrived(socket.getChannel(), hello)) {
+      answered.countDown();
+      throw new EOFException();
+    }
+    // TLS closes this when it has answered the hello and reads on.
+    var read =
+        new ByteArrayInputStream(hello.array(), 0, hello.position()) {
+          @Override
+          public void close() {
+            answered.countDown();
+          }
+        };
+    return sockets.createSocket(socket, read, autoClose);
+  }
+
+  /** False if the client has given up, so that its handshake would be wasted. */
+  private static boolean readArrived(SocketChannel channel, ByteBuffer bytes) throws IOException {
+    channel.configureBlocking(false);
+    int count;
+    do {
+      count = channel.read(bytes);
+    } while (count > 0);
+    channel.configureBlocking(true);
+    return count == 0;
+  }
+
+  /** A handshake that fails shows only in its socket. */
+  private void passTurn(Socket socket, CountDownLatch answered) {
+    int looks = 0;
+    while (!Uninterruptibles.awaitUninterruptibly(answered, LOOK_EVERY)
+        && !socket.isClosed()
+        && looks < MOST_LOOKS) {
+      looks++;
+    }
+    turns.pass();
+  }
+
+  @Override
+  public String[] getDefaultCipherSuites() {
+    return sockets.getDefaultCipherSuites();
+  }
+
+  @Override
+  public String[] getSupportedCipherSuites() {
+    return sockets.getSupportedCipherSuites();
+  }
+
+  @Override
+  public Socket createSocket(Socket socket, String host, int port, boolean autoClose)
+      throws IOException {
+    return sockets.createSocket(socket, host, port, autoClose);
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) throws IOException {
+    return sockets.createSocket(host, port);
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress from, int fromPort)
+      throws IOException {
+    return sockets.createSocket(host, port, from, fromPort);
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) throws IOException {
+    return sockets.createSocket(host, port);
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress from, int fromPort)
+      throws IOException {
+    return sockets.createSocket(host, port, from, fromPort);
+  }
+}

@@ -1,0 +1,47 @@
+package org.seqshard.server.http;
+
+import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The order in which new connections are let in. Addresses take turns, so that one machine's flood
+ * holds up no other. An address's newest connection goes first, since its client is the likeliest
+ * to be still waiting, and the least likely to belong to a burst. Thread-safe.
+ */
+final class HandshakeTurns {
+  private final SequencedMap<InetAddress, Deque<CompletableFuture<Void>>> waiting =
+      new LinkedHashMap<>();
+  private int free;
+
+  HandshakeTurns(int turns) {
+    free = turns;
+  }
+
+  /** Completes with a turn, which must then be {@link #pass passed on}. */
+  synchronized CompletableFuture<Void> ask(InetAddress client) {
+    var turn = new CompletableFuture<Void>();
+    if (free > 0) {
+      free--;
+      turn.complete(null);
+    } else {
+      waiting.computeIfAbsent(client, _ -> new ArrayDeque<>()).push(turn);
+    }
+    return turn;
+  }
+
+  synchronized void pass() {
+    var next = waiting.pollFirstEntry();
+    if (next == null) {
+      free++;
+      return;
+    }
+    next.getValue().pop().complete(null);
+    if (!next.getValue().isEmpty()) {
+      waiting.putLast(next.getKey(), next.getValue());
+    }
+  }
+}
