@@ -551,6 +551,7 @@ components:
               keep: { type: integer }
               days: { type: integer }
               index: { type: integer, description: For since_index }
+              newest_index: { type: integer, description: "For since_index, if the change does not depend on what you have read. It also covers changes that queries do not show yet" }
               versions:
                 type: array
                 items:

@@ -42,6 +42,7 @@ public record VersionRoutes(Catalog catalog) {
     return new Versions(
         head.getKeepVersions(),
         head.getKeepDays(),
+        head.getIndex(),
         catalog.current().index(),
         head.getVersionsList().stream().map(version -> describe(version, head)).toList());
   }

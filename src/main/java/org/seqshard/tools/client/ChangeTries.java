@@ -56,7 +56,7 @@ final class ChangeTries {
     if (named == null) {
       Duration look = tried == 0 && nodes.size() > 1 ? SilenceWatch.SHORT : patience;
       long index =
-          transport.send(node, Call.get("/v1/versions"), look).json(Versions.class).index();
+          transport.send(node, Call.get("/v1/versions"), look).json(Versions.class).newestIndex();
       named = change.with("change_id", UUID.randomUUID()).with("since_index", index);
     }
     try {

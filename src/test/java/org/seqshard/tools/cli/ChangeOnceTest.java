@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -31,9 +32,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.cluster.catalog.LateChanges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
 import org.seqshard.common.api.Versions;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
@@ -173,6 +176,30 @@ class ChangeOnceTest {
       assertEquals(before.newest() + 1, after.newest());
       assertEquals("version " + after.newest(), told.output().lines().toList().getLast());
     }
+  }
+
+  @Test
+  void indexCoversNoChangeThatItsReaderCouldNotSee() {
+    Client client = cluster.client();
+    Versions before = client.versions();
+    var rival = CompletableFuture.runAsync(() -> client.commit(tagging("rival")));
+    Versions seen = before;
+    for (Versions next = seen; next.versions().getLast().equals(before.versions().getLast()); ) {
+      assertFalse(rival.isCompletedExceptionally());
+      seen = next;
+      next = client.versions();
+    }
+    rival.join();
+    Call late = Call.post("/v1/changes", tagging("late")).with("since_index", seen.index());
+
+    var refusal = assertThrows(SeqshardException.class, () -> client.send(cluster.url(0), late));
+
+    assertEquals(LateChanges.SAMPLES_REFUSAL, refusal.getMessage());
+  }
+
+  private static Change tagging(String tag) {
+    var sample = new Change.Sample("first", null, List.of(tag), null, null);
+    return new Change(List.of(sample), false, null);
   }
 
   @Test
