@@ -15,7 +15,7 @@ An independent model-run tester of the operator's tools.
 | After `--keep 1` and then `--days 30`, unpinning ended a version of a minute ago. | The walk back by age stopped at the first gap in the numbers, since a version's end was known only from the next record. | A pinned version notes when it was replaced, as its successor ends. |
 | `restart` exited with 3 once the first admin was revoked. | It read only the file `token`. | It then takes `SEQSHARD_TOKEN`. |
 | `status --wait` gave up at once beside a starting cluster. | A refused connection was thrown through the wait. | It counts as "not whole yet". |
-| A 0.1.0 cluster that was never loaded retained no days after the upgrade. | Only a migration's commit set them, and with no files there is none. | The first join of an upgraded node sets them. |
+| A 0.1.0 cluster that was never loaded retained no days after the upgrade. | Only a migration's commit set them, and with no files there is none. | The first join of an upgraded node sets them if no range has a file. At first it asked for no ranges, which missed a cluster whose samples were all purged. |
 
 ## Tries and wrong guesses
 

@@ -183,7 +183,7 @@ public final class Node implements Closeable {
   }
 
   private List<String> problems() {
-    return Stream.of(loads.problems(), upkeep.problems(), http.problems())
+    return Stream.of(catalog.problems(), loads.problems(), upkeep.problems(), http.problems())
         .flatMap(List::stream)
         .toList();
   }

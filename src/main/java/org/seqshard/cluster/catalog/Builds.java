@@ -2,8 +2,6 @@ package org.seqshard.cluster.catalog;
 
 import static org.seqshard.cluster.catalog.Draft.require;
 
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.seqshard.cluster.catalog.CatalogState.Layout;
 import org.seqshard.cluster.catalog.CatalogState.Samples;
 import org.seqshard.wire.BeginBuild;
 import org.seqshard.wire.BuildRecord;
+import org.seqshard.wire.CatalogHeadOrBuilder;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.ConfirmChange;
@@ -25,6 +24,11 @@ import org.seqshard.wire.VersionRecord;
 
 /** The commands that register the one build and turn it into a version. */
 final class Builds {
+  /**
+   * Added to the versions of a restore's records while they wait, so that no version shows them.
+   */
+  private static final long HIDDEN = 1L << 62;
+
   private Builds() {}
 
   static void begin(Draft draft, BeginBuild begin, long millis) {
@@ -64,7 +68,7 @@ final class Builds {
   }
 
   private static void dropUnrestored(Draft draft) {
-    if (draft.head.getVersion() == 0 && !draft.samples.records().isEmpty()) {
+    if (wasNeverLoaded(draft) && !draft.samples.records().isEmpty()) {
       draft.samples = Samples.of(List.of());
     }
   }
@@ -171,17 +175,32 @@ final class Builds {
   static void restoreSamples(Draft draft, RestoreSamples some) {
     requireBuild(draft, some.getBuild());
     requireEmpty(draft);
-    require(
-        some.getSamplesList().stream().allMatch(record -> record.getFromVersion() > 0),
-        "Version 0 has no samples.");
     draft.head.setCountsAllLosses(true);
-    draft.samples =
-        Samples.of(
-            ImmutableList.copyOf(Iterables.concat(draft.samples.records(), some.getSamplesList())));
+    Stream<SampleRecord> hidden = some.getSamplesList().stream().map(r -> shifted(r, HIDDEN));
+    draft.samples = Samples.of(Stream.concat(draft.samples.records().stream(), hidden).toList());
+  }
+
+  private static SampleRecord shifted(SampleRecord record, long versions) {
+    long until = record.getUntilVersion();
+    return record.toBuilder()
+        .setFromVersion(record.getFromVersion() + versions)
+        .setUntilVersion(until == 0 ? 0 : until + versions)
+        .build();
+  }
+
+  /** A recovery may have raised its version all the same. */
+  static boolean wasNeverLoaded(CatalogHeadOrBuilder head, Layout layout) {
+    return head.getVersion() == 0 || (head.getNextSampleId() == 0 && layout.all().isEmpty());
+  }
+
+  private static boolean wasNeverLoaded(Draft draft) {
+    return draft.follows(Rules.FORMAT_3)
+        ? wasNeverLoaded(draft.head, draft.layout)
+        : draft.head.getVersion() == 0;
   }
 
   private static void requireEmpty(Draft draft) {
-    require(draft.head.getVersion() == 0, "A backup can only be restored into an empty cluster.");
+    require(wasNeverLoaded(draft), "A backup can only be restored into an empty cluster.");
   }
 
   static void restore(Draft draft, RestoreVersion restore, long millis) {
@@ -191,20 +210,22 @@ final class Builds {
         draft.samples.records().size() == restore.getEarlierSamples(),
         "The retained versions were changed during the restore. Run it again.");
     draft.head.setCountsAllLosses(draft.follows(Rules.FORMAT_3));
+    long version = restore.getVersion();
+    long newest = draft.head.getVersion();
+    long published = newest == 0 ? version : Math.max(version, newest + 1);
     int minCopies = draft.head.getSettings().getMinCopies();
     draft
         .head
         .setSettings(restore.getSettings().toBuilder().setMinCopies(minCopies))
         .setNextSampleId(restore.getNextSampleId())
         .setRestoredBackup(restore.getBackup())
-        .setSkippedGenerations(
-            (int) Math.max(0, restore.getNextGeneration() - restore.getVersion() - 1))
+        .setSkippedGenerations((int) Math.max(0, restore.getNextGeneration() - published - 1))
         .clearVersions()
         .clearPins();
     RangeChanges.create(draft, restore.getRangesList());
-    long version = restore.getVersion();
+    Stream<SampleRecord> earlier = draft.samples.records().stream().map(r -> shifted(r, -HIDDEN));
     List<SampleRecord> shown =
-        Stream.concat(draft.samples.records().stream(), restore.getSamplesList().stream())
+        Stream.concat(earlier, restore.getSamplesList().stream())
             .filter(r -> r.getFromVersion() <= version)
             .filter(r -> r.getUntilVersion() == 0 || version < r.getUntilVersion())
             .map(r -> r.toBuilder().clearUntilVersion().build())
@@ -216,7 +237,7 @@ final class Builds {
     if (draft.follows(Rules.FORMAT_3)) {
       SampleMarks.markAll(draft);
     }
-    publish(draft, version, shown, millis);
+    publish(draft, published, shown, millis);
   }
 
   private static void finishBuild(Draft draft, long build) {

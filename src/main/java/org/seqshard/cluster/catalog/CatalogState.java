@@ -262,6 +262,11 @@ public final class CatalogState {
     return head.getPurgedVersion() + head.getIdlePurges();
   }
 
+  /** Whether a backup can be restored into it. */
+  public boolean wasNeverLoaded() {
+    return Builds.wasNeverLoaded(head, layout);
+  }
+
   public int nextSampleId() {
     return head.getNextSampleId();
   }

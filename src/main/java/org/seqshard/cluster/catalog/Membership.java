@@ -51,7 +51,7 @@ final class Membership {
         if (draft.follows(Rules.FORMAT_3)
             && before.getBulkThreads() == 0
             && node.getBulkThreads() > 0
-            && draft.layout.all().isEmpty()) {
+            && draft.layout.all().stream().allMatch(range -> range.getFilesCount() == 0)) {
           Retention.adoptDefaultDays(draft);
         }
       }

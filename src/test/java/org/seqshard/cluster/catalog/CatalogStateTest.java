@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.AddReplica;
@@ -37,6 +38,7 @@ import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeFiles;
 import org.seqshard.wire.RemoveNode;
 import org.seqshard.wire.ReplaceFiles;
+import org.seqshard.wire.RestoreSamples;
 import org.seqshard.wire.RestoreVersion;
 import org.seqshard.wire.SampleRecord;
 import org.seqshard.wire.SetVoters;
@@ -262,10 +264,15 @@ class CatalogStateTest {
     assertTrue(retained(state.apply(both.build())).contains(1L));
   }
 
-  @Test
-  void emptyClusterOfTheFirstReleaseGetsTheDefaultDays() {
+  /** A purge of every sample leaves ranges without files. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptyClusterOfTheFirstReleaseGetsTheDefaultDays(boolean purged) {
     var image = new MemoryCatalog(TWO_COPIES, List.of("a")).state().toImage().toBuilder();
     image.setFormat(1).getHeadBuilder().clearKeepDays();
+    if (purged) {
+      image.addRanges(range(1).toBuilder().clearFiles());
+    }
     var upgraded = image.getNodesBuilder(0).clearBulkThreads().clone().setBulkThreads(1);
     var join = Command.newBuilder();
     join.getJoinNodesBuilder().addJoinsBuilder().setNode(upgraded);
@@ -437,6 +444,28 @@ class CatalogStateTest {
     assertEquals(TWO_COPIES.toBuilder().setHalo(99).build(), state().settings());
     assertEquals(3, state().dataset(7).sample("S").getId());
     assertEquals(8, state().nextSampleId());
+  }
+
+  @Test
+  void recoveryShowsNoHalfRestoredSamplesAndLetsARestoreFollow() {
+    catalog = new MemoryCatalog(TWO_COPIES, List.of("a", "b"));
+    var some = RestoreSamples.newBuilder().addSamples(sample(3, "S").setFromVersion(5));
+    done(Command.newBuilder().setRestoreSamples(some.setBuild(nextVersion().getBuild())));
+    var head = Recovery.pastLostVersions(Recovery.withVoters(state().head(), List.of("a")), 0);
+    CatalogState state = CatalogState.of(state().toImage().toBuilder().setHead(head).build());
+    assertEquals(List.of(), state.dataset().samples());
+
+    var begin = BeginBuild.newBuilder().setBuilder(state.holder("a"));
+    state = state.apply(Command.newBuilder().setBeginBuild(begin).build());
+    var restore =
+        RestoreVersion.newBuilder().setBuild(state.index()).setVersion(7).setEarlierSamples(1);
+    state =
+        state.apply(Command.newBuilder().setRestoreSamples(some.setBuild(state.index())).build());
+    state = state.apply(Command.newBuilder().setRestoreVersion(restore).build());
+
+    assertEquals(1_000_001, state.version());
+    assertEquals(3, state.dataset().sample("S").getId());
+    assertFalse(state.wasNeverLoaded());
   }
 
   @Test

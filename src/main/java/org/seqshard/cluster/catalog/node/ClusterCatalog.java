@@ -194,6 +194,13 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     return voter.seat().filter(Seat::isAdmitted).isPresent();
   }
 
+  /** In a line each, of which this node is the subject. */
+  public List<String> problems() {
+    return voter.isFailing()
+        ? List.of("cannot vote, since it cannot write the catalog's log. That needs 16 MB free.")
+        : List.of();
+  }
+
   private boolean canBearAFault(long joinedIndex) {
     return watch.hearing().settledIndex() >= joinedIndex
         && (votes() || !current().voters().contains(record.getName()));

@@ -42,6 +42,9 @@ public final class Voter implements AutoCloseable {
 
   private static final Duration RETRY_DISK_AFTER = Duration.ofSeconds(3);
 
+  /** Longer than a leader that needs this node leaves between invitations. */
+  private static final Duration FAILURE_LASTS = Duration.ofSeconds(15);
+
   private final String name;
   private final long identity;
   private final SeatFolders folders;
@@ -53,6 +56,7 @@ public final class Voter implements AutoCloseable {
   private long promisedGeneration;
   private long neededNanos = System.nanoTime();
   private long retryNanos = System.nanoTime();
+  private volatile long failedNanos = System.nanoTime() - FAILURE_LASTS.toNanos();
   private volatile boolean hasBeenSeated;
   private boolean closed;
 
@@ -75,6 +79,12 @@ public final class Voter implements AutoCloseable {
 
   boolean isLed() {
     return seat().filter(Seat::isLed).isPresent();
+  }
+
+  /** Whether it has been asked to vote lately, and could not write its log. */
+  public boolean isFailing() {
+    return seat().filter(Seat::isAdmitted).isEmpty()
+        && System.nanoTime() - failedNanos < FAILURE_LASTS.toNanos();
   }
 
   /** Whether this run has ever had a seat. */
@@ -211,7 +221,8 @@ public final class Voter implements AutoCloseable {
   }
 
   private void diskFailed(Throwable cause) {
-    retryNanos = System.nanoTime() + RETRY_DISK_AFTER.toNanos();
+    failedNanos = System.nanoTime();
+    retryNanos = failedNanos + RETRY_DISK_AFTER.toNanos();
     LOG.warn("{} cannot vote. Has its disk 16 MB free? {}", name, cause.toString());
   }
 

@@ -6,10 +6,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
@@ -52,24 +55,22 @@ public final class LocalCluster implements AutoCloseable {
     try (var client = new Client(layout.urls().subList(0, count), folder.token())) {
       var readiness = new Readiness(client);
       List<NodeProcess> started = new ArrayList<>();
+      Optional<NodeProcess> recovering =
+          recover ? toRecover(nodes, layout, readiness) : Optional.empty();
       for (NodeProcess node : nodes) {
-        if (node.running().isEmpty()) {
+        if (node.running().isEmpty() && !recovering.equals(Optional.of(node))) {
           // A hundred JVMs that start at once starve the nodes that they are to join.
           int wave = Math.max(4, CORES / 2);
           if (started.size() >= wave) {
             await(started.get(started.size() - wave), layout, readiness::listens);
           }
-          List<String> more = new ArrayList<>();
-          if (node.index() == 0 && !layout.founded()) {
-            more.add("--create");
-            more.addAll(settings);
-          }
-          if (recover && started.isEmpty() && Files.exists(node.folder())) {
-            more.add("--recover");
-          }
-          start(node, layout, more);
+          start(node, layout, founding(node, layout, settings));
           started.add(node);
         }
+      }
+      if (recovering.isPresent()) {
+        NodeProcess last = recovering.get();
+        recover(last, nodes, layout, readiness, founding(last, layout, settings));
       }
       await(nodes.getFirst(), layout, readiness::serves);
       folder.save(layout.asFounded());
@@ -77,6 +78,45 @@ public final class LocalCluster implements AutoCloseable {
         await(node, layout, readiness::serves);
       }
     }
+  }
+
+  private static List<String> founding(
+      NodeProcess node, LocalLayout layout, List<String> settings) {
+    return node.index() == 0 && !layout.founded()
+        ? Stream.concat(Stream.of("--create"), settings.stream()).toList()
+        : List.of();
+  }
+
+  /** One that has run and does not serve. A stopped one is preferred, as it needs no restart. */
+  private static Optional<NodeProcess> toRecover(
+      List<NodeProcess> nodes, LocalLayout layout, Readiness readiness) {
+    return nodes.stream()
+        .filter(node -> Files.exists(node.folder()))
+        .sorted(Comparator.comparing(node -> node.running().isPresent()))
+        .filter(
+            node ->
+                node.running().isEmpty() || !readiness.serves(layout.addresses(node.index()).url()))
+        .findFirst();
+  }
+
+  /** The node gives up all that it cannot reach, so it starts last, and is told of every other. */
+  private void recover(
+      NodeProcess last,
+      List<NodeProcess> nodes,
+      LocalLayout layout,
+      Readiness readiness,
+      List<String> founding)
+      throws IOException {
+    List<String> more = new ArrayList<>(founding);
+    more.add("--recover");
+    for (NodeProcess other : nodes) {
+      if (!other.equals(last)) {
+        await(other, layout, readiness::listens);
+        more.add("--join=" + layout.addresses(other.index()).name());
+      }
+    }
+    stop(List.of(last));
+    start(last, layout, more);
   }
 
   private LocalLayout prepare(int count, @Nullable Integer port) throws IOException {

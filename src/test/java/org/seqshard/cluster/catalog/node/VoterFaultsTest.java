@@ -181,6 +181,21 @@ class VoterFaultsTest {
   }
 
   @Test
+  void voterThatCannotWriteItsLogSaysSoUntilItVotes() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      assertEquals(List.of(), nodes.at(2).problems());
+      nodes.kill(2);
+      nodes.wipe(2);
+      Path seats = Files.createFile(Files.createDirectory(nodes.folder(2)).resolve("seats"));
+      var _ = nodes.launch(2, false);
+      await(() -> !nodes.at(2).problems().isEmpty());
+      Files.delete(seats);
+      await(nodes.at(2)::votes);
+      assertEquals(List.of(), nodes.at(2).problems());
+    }
+  }
+
+  @Test
   void largestCommandIsCommittedAndALargerOneRefused() {
     try (var nodes = new Nodes(root, 2)) {
       assertEquals(
