@@ -114,10 +114,6 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     return open.make(() -> Uncheck.get(() -> fill(in, open)), made -> made).getVersion();
   }
 
-  public long restore(InputStream in) {
-    return restore(in, OpenChange.unnamed(catalog, Optional.empty()));
-  }
-
   private ChangeOutcome fill(InputStream in, OpenChange open) throws IOException {
     try (var turn = turns.take()) {
       CatalogState state = catalog.current();

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
@@ -77,12 +76,22 @@ class ChangeOrderTest {
   }
 
   @Test
+  void loadThatIsStillBuildingYieldsToARemovalThatWasRefusedForItsName() {
+    Change load = cluster.upload(COHORT.samples(2, 4));
+    onceDuringBuild(() -> assertRefused(ErrorCode.UNKNOWN_NAME, () -> remove(2)));
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(load, 1));
+
+    assertFalse(isStored(2) || isStored(3));
+  }
+
+  @Test
   void loadCommitsThoughAnotherLoadsSomeOfItsSamplesFirst() {
     Change longer = cluster.upload(COHORT.samples(0, 4));
     var seen = Optional.of(cluster.catalog.state().index());
     cluster.commit(cluster.upload(COHORT.samples(0, 3)));
 
-    assertEquals(new Outcome(3, true), builder.loads.commit(longer, open(seen)));
+    assertEquals(new Outcome(3, true), builder.loads.commit(longer, builder.open(seen)));
   }
 
   @Test
@@ -116,7 +125,8 @@ class ChangeOrderTest {
     note("one", 1);
     var seen = Optional.of(cluster.catalog.state().index());
     Consumer<Change.Sample> late =
-        sample -> builder.loads.commit(new Change(List.of(sample), false, null), open(seen));
+        sample ->
+            builder.loads.commit(new Change(List.of(sample), false, null), builder.open(seen));
     Function<String, Change.Sample> setting =
         name -> new Change.Sample(Cohort.name(0), null, null, Map.of(name, "y"), null);
 
@@ -128,10 +138,6 @@ class ChangeOrderTest {
     assertRefused(ErrorCode.UNAVAILABLE, () -> late.accept(setting.apply("one")));
     late.accept(setting.apply("two"));
     assertTrue(cluster.catalog.state().dataset().sample(Cohort.name(0)).containsAttributes("two"));
-  }
-
-  private OpenChange open(Optional<Long> sinceIndex) {
-    return OpenChange.unnamed(cluster.catalog.at(builder.name), sinceIndex);
   }
 
   @Test
@@ -155,7 +161,7 @@ class ChangeOrderTest {
     Change load = cluster.upload(COHORT.samples(2, 3));
     onceDuringBuild(() -> remove(1));
 
-    assertEquals(new Outcome(3, true), builder.loads.commit(load, Optional.empty()));
+    assertEquals(new Outcome(3, true), builder.commit(load, Optional.empty()));
   }
 
   @Test
@@ -171,7 +177,7 @@ class ChangeOrderTest {
     var seen = Optional.of(cluster.catalog.state().index());
     AtomicInteger tries = retagBefore(command -> command.getCommitVersion().getPurge());
 
-    assertEquals(List.of(0L, 1L, 2L, 3L), builder.loads.purge(false, 0, seen).endedVersions());
+    assertEquals(List.of(0L, 1L, 2L, 3L), builder.purge(false, seen).endedVersions());
 
     assertEquals(1, tries.get());
     assertEquals(0, cluster.catalog.state().unpurgedSamples());
@@ -230,7 +236,7 @@ class ChangeOrderTest {
     try (var _ = builder.loads.turns().take()) {
       outcome =
           CompletableFuture.supplyAsync(
-              () -> taker.loads.commit(small, Optional.empty()), Thread::startVirtualThread);
+              () -> taker.commit(small, Optional.empty()), Thread::startVirtualThread);
       await(() -> outcome.isDone() || builder.loads.tasks().contains(ONE_WAITS));
       waited = !outcome.isDone();
     }
@@ -251,7 +257,7 @@ class ChangeOrderTest {
   private CompletableFuture<Outcome> handOver(Change load) {
     var outcome =
         CompletableFuture.supplyAsync(
-            () -> taker.loads.commit(load, Optional.of(1L)), Thread::startVirtualThread);
+            () -> taker.commit(load, Optional.of(1L)), Thread::startVirtualThread);
     await(() -> builder.loads.tasks().contains(ONE_WAITS));
     return outcome;
   }
@@ -282,7 +288,7 @@ class ChangeOrderTest {
               .map(
                   change ->
                       CompletableFuture.supplyAsync(
-                          () -> builder.loads.commit(change, since), Thread::startVirtualThread))
+                          () -> builder.commit(change, since), Thread::startVirtualThread))
               .toList();
       await(() -> builder.loads.tasks().contains("changes that wait for a build: 2"));
     }

@@ -87,7 +87,7 @@ class ChangesTest {
     cluster.load(List.of(second));
 
     assertRefused(ErrorCode.UNAVAILABLE, "came first", () -> cluster.commit(removal, 1));
-    Loads raw = cluster.live().getFirst().loads;
+    LoadCluster.Node raw = cluster.live().getFirst();
     assertRefused(ErrorCode.CONFLICT, "?since=3", () -> raw.commit(removal, Optional.empty()));
 
     cluster.assertHoldsExactly(List.of(first, second));
@@ -103,11 +103,11 @@ class ChangesTest {
     cluster.catalog.submit(Command.newBuilder().setKeepVersions(1)).orThrow();
 
     assertRefused(ErrorCode.UNAVAILABLE, "came first", () -> cluster.commit(late, 1));
-    assertRefused(ErrorCode.CONFLICT, "?since=3", () -> node.loads.commit(late, Optional.empty()));
+    assertRefused(ErrorCode.CONFLICT, "?since=3", () -> node.commit(late, Optional.empty()));
     cluster.assertHoldsExactly(List.of(first));
 
     Change fresh = cluster.upload(List.of(COHORT.sample(2)));
-    assertEquals(new Outcome(4, true), node.loads.commit(fresh, Optional.empty()));
+    assertEquals(new Outcome(4, true), node.commit(fresh, Optional.empty()));
   }
 
   @Test
@@ -148,7 +148,7 @@ class ChangesTest {
     cluster.nodes.forEach(node -> assertEquals(guided, cutAt(node, second)));
     cluster.load(List.of(first));
     cluster.commit(new Change(null, false, List.of(first.name())));
-    assertEquals(3, keeper().loads.purge(false, 0, Optional.empty()).version());
+    assertEquals(3, keeper().purge(false, Optional.empty()).version());
     cluster.nodes.forEach(node -> assertNotEquals(guided, cutAt(node, second)));
   }
 
@@ -372,8 +372,7 @@ class ChangesTest {
     var _ =
         InParallel.sideBySide(
             changes,
-            change ->
-                cluster.nodes.get(changes.indexOf(change)).loads.commit(change, Optional.empty()));
+            change -> cluster.nodes.get(changes.indexOf(change)).commit(change, Optional.empty()));
 
     assertTrue(handedOver.join());
     assertEquals(samples.size(), cluster.catalog.state().dataset().samples().size());
@@ -404,7 +403,7 @@ class ChangesTest {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     try (var _ = builder.loads.turns().take()) {
       for (Change change : changes) {
-        Loads taker = cluster.nodes.get(outcomes.size() % 3).loads;
+        LoadCluster.Node taker = cluster.nodes.get(outcomes.size() % 3);
         outcomes.add(
             CompletableFuture.supplyAsync(
                 () -> taker.commit(change, Optional.of(1L)), Thread::startVirtualThread));
@@ -442,7 +441,6 @@ class ChangesTest {
                 cluster
                     .nodes
                     .get(batches.indexOf(batch) % 3)
-                    .loads
                     .commit(batch, Optional.empty())
                     .version());
 

@@ -67,6 +67,8 @@ import org.seqshard.index.delta.TemplateIndex;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.suffix.SuffixRuns;
+import org.seqshard.ingest.purge.Purge;
+import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.ingest.table.PackedStages;
 import org.seqshard.query.gateway.Gateway;
 import org.seqshard.query.gateway.Search;
@@ -183,6 +185,24 @@ public final class LoadCluster implements AutoCloseable {
       };
     }
 
+    /** For a change that has no id. */
+    public OpenChange open(Optional<Long> sinceIndex) {
+      return OpenChange.unnamed(catalog.at(name), sinceIndex);
+    }
+
+    public Outcome commit(Change change, Optional<Long> since) {
+      return loads.commit(change, since, open(Optional.empty()));
+    }
+
+    public PurgeReport purge(boolean endPins, Optional<Long> sinceIndex) {
+      Purge.Tickets tickets =
+          attempt ->
+              sinceIndex.isPresent()
+                  ? attempt.apply(open(sinceIndex))
+                  : OpenChange.untilInTime(catalog.at(name), attempt);
+      return loads.purge(tickets, endPins, Optional.empty(), 0);
+    }
+
     /** Starts a killed node again, which reports the ranges that it holds. */
     public Node restart() {
       NodeRecord before = Objects.requireNonNull(catalog.state().nodes().get(name));
@@ -295,7 +315,7 @@ public final class LoadCluster implements AutoCloseable {
   }
 
   public Outcome commit(Change change, long since) {
-    return live().getFirst().loads.commit(change, Optional.of(since));
+    return live().getFirst().commit(change, Optional.of(since));
   }
 
   public Backups backups() {
@@ -304,7 +324,7 @@ public final class LoadCluster implements AutoCloseable {
   }
 
   public long restore(byte[] backup) {
-    var open = OpenChange.unnamed(catalog.at(nodes.getFirst().name), Optional.empty());
+    var open = nodes.getFirst().open(Optional.empty());
     return backups().restore(new ByteArrayInputStream(backup), open);
   }
 

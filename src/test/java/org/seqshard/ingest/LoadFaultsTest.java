@@ -148,7 +148,7 @@ class LoadFaultsTest {
           }
         };
 
-    assertEquals(new Outcome(2, true), coordinator.loads.commit(batch, Optional.empty()));
+    assertEquals(new Outcome(2, true), coordinator.commit(batch, Optional.empty()));
 
     wakeUp.complete(null);
     cluster.assertTwoLiveCopies();
@@ -171,7 +171,7 @@ class LoadFaultsTest {
         });
     var stale =
         CompletableFuture.supplyAsync(
-            () -> coordinator.loads.commit(batch, Optional.empty()), Thread::startVirtualThread);
+            () -> coordinator.commit(batch, Optional.empty()), Thread::startVirtualThread);
     paused.join();
 
     assertEquals(2, cluster.load(COHORT.samples(1, 2)).version());
@@ -199,7 +199,7 @@ class LoadFaultsTest {
         });
     var _ =
         CompletableFuture.runAsync(
-            () -> coordinator.loads.commit(batch, Optional.empty()), Thread::startVirtualThread);
+            () -> coordinator.commit(batch, Optional.empty()), Thread::startVirtualThread);
     dead.join();
     // A task that ran again would need them.
     cluster.beforeCall =
@@ -209,7 +209,7 @@ class LoadFaultsTest {
           }
         };
 
-    assertEquals(new Outcome(2, true), next.loads.commit(batch, Optional.empty()));
+    assertEquals(new Outcome(2, true), next.commit(batch, Optional.empty()));
 
     cluster.assertTwoLiveCopies();
     cluster.assertHoldsExactly(COHORT.samples(0, 2));
@@ -231,11 +231,11 @@ class LoadFaultsTest {
         };
     var late =
         CompletableFuture.supplyAsync(
-            () -> coordinator.loads.commit(held, Optional.empty()), Thread::startVirtualThread);
+            () -> coordinator.commit(held, Optional.empty()), Thread::startVirtualThread);
     stuck.join();
 
     var other = new Change(List.of(next.upload(COHORT.sample(0))), false, null);
-    assertEquals(new Outcome(1, true), next.loads.commit(other, Optional.empty()));
+    assertEquals(new Outcome(1, true), next.commit(other, Optional.empty()));
 
     coordinator.peers.ownDisk().setSilentSeconds(0);
     thaw.complete(null);
@@ -270,7 +270,7 @@ class LoadFaultsTest {
           }
         };
 
-    assertEquals(new Outcome(2, true), coordinator.loads.commit(batch, Optional.empty()));
+    assertEquals(new Outcome(2, true), coordinator.commit(batch, Optional.empty()));
 
     cluster.beforeCall = _ -> {};
     cluster.assertTwoLiveCopies();
@@ -319,7 +319,7 @@ class LoadFaultsTest {
     Upload old =
         Receipts.parse(requireNonNull(late.uploadCoded(COHORT.samples(0, 1)).getFirst().genome()));
     cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
-    var _ = coordinator.loads.purge(false, 0, Optional.empty());
+    var _ = coordinator.purge(false, Optional.empty());
     // The same text under the same name, as if this node had not yet deleted it.
     var _ = late.uploadCoded(COHORT.samples(0, 1));
 
@@ -365,7 +365,7 @@ class LoadFaultsTest {
         "MergeSuffixes",
         () -> keptDuringBuild.complete(coordinator.loads.templates().kept().size()));
 
-    coordinator.loads.commit(batch, Optional.empty());
+    coordinator.commit(batch, Optional.empty());
 
     assertEquals(0, keptDuringBuild.join());
     assertTrue(
@@ -383,7 +383,7 @@ class LoadFaultsTest {
     assertEquals(receipt, coordinator.loads.templates().copy(receipt, url, 0));
     cluster.load(COHORT.samples(0, 2));
     cluster.commit(new Change(null, false, List.of(Cohort.name(0))));
-    var _ = coordinator.loads.purge(false, 0, Optional.empty());
+    var _ = coordinator.purge(false, Optional.empty());
 
     var refusal =
         assertThrows(
@@ -455,7 +455,7 @@ class LoadFaultsTest {
   /** Starts again, once, if its own node died or uploads were lost. */
   private Outcome commitAsAClientWould(Change batch, List<SampleInput> samples) {
     try {
-      return coordinator.loads.commit(batch, Optional.empty());
+      return coordinator.commit(batch, Optional.empty());
     } catch (SeqshardException e) {
       assertTrue(
           e.code() == ErrorCode.UPLOAD_LOST || !cluster.live().contains(coordinator), e::toString);

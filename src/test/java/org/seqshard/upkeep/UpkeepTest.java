@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Sets;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -264,7 +263,9 @@ class UpkeepTest {
       test.settle();
       assertEquals(List.of(), test.node(0).store.names());
 
-      assertThrows(SeqshardException.class, () -> test.drain(1, true));
+      var refusal = assertThrows(SeqshardException.class, () -> test.drain(1, true));
+      assertEquals(ErrorCode.CONFLICT, refusal.code());
+      assertTrue(refusal.getMessage().startsWith("Too few nodes"), refusal.getMessage());
       // An earlier release would have allowed it, and its catalog may still say so.
       var image = test.state().toImage().toBuilder();
       image.getNodesBuilderList().stream()
@@ -301,20 +302,14 @@ class UpkeepTest {
         var fresh = new SteppedCluster(folder.resolve("fresh"), 4, LARGE)) {
       old.load();
       var backup = new ByteArrayOutputStream();
-      backups(old).write(Optional.empty(), Set.of(), backup);
+      old.cluster.backups().write(Optional.empty(), Set.of(), backup);
 
-      backups(fresh).restore(new ByteArrayInputStream(backup.toByteArray()));
+      fresh.cluster.restore(backup.toByteArray());
 
       assertTrue(fresh.rangesOf(fresh.node(0)).size() < fresh.state().ranges().size());
       fresh.loaded.addAll(old.loaded);
       fresh.assertSound();
     }
-  }
-
-  private static Backups backups(SteppedCluster test) {
-    Node node = test.node(0);
-    return new Backups(
-        test.cluster.catalog.at(node.name), node.store, node.copy, node.loads.turns());
   }
 
   @Test

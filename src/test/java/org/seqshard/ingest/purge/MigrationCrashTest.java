@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -119,7 +120,7 @@ class MigrationCrashTest {
         new Backups(cluster.catalog.at(node.name), node.store, node.copy, node.loads.turns());
     var backup = new BackupFolder(STORED.resolve("0.1.0-landmarks/backup"));
     try (InputStream in = backup.stream().openStream()) {
-      assertEquals(4, backups.restore(in));
+      assertEquals(4, backups.restore(in, node.open(Optional.empty())));
     }
   }
 }

@@ -220,7 +220,7 @@ class PurgeTest {
     cluster.commit(new Change(List.of(changed(loss)), true, null));
 
     assertTrue(loads.verifyPurge(0).problems().getFirst().contains("since the last purge: 1"));
-    assertThrows(SeqshardException.class, () -> loads.purge(false, 0, seen));
+    assertThrows(SeqshardException.class, () -> cluster.nodes.getFirst().purge(false, seen));
     assertEquals(List.of(3L, 4L), purge(false).endedVersions());
     assertEquals(loss.equals("tags"), files(cluster, RangeKind.BIN_RANGE).containsAll(before));
     cleanUp();
@@ -281,7 +281,8 @@ class PurgeTest {
           }
         };
 
-    var refusal = assertThrows(SeqshardException.class, () -> loads.purge(true, 0, seen));
+    var refusal =
+        assertThrows(SeqshardException.class, () -> cluster.nodes.getFirst().purge(true, seen));
 
     assertEquals(ErrorCode.UNAVAILABLE, refusal.code());
     assertEquals(2, cluster.catalog.state().dataset(2).samples().size());
@@ -380,7 +381,7 @@ class PurgeTest {
   }
 
   private PurgeReport purge(boolean endPins) {
-    return loads.purge(endPins, 0, Optional.empty());
+    return cluster.nodes.getFirst().purge(endPins, Optional.empty());
   }
 
   private void pin() {

@@ -67,7 +67,7 @@ class SweeperTest {
         var fresh = new LoadCluster(folder.resolve("fresh"), 2)) {
       old.load(new Cohort(CohortSpec.related(2, 10_000)).samples(0, 2));
       old.commit(new Change(null, false, List.of(Cohort.name(1))));
-      var _ = old.nodes.getFirst().loads.purge(false, 0, Optional.empty());
+      var _ = old.nodes.getFirst().purge(false, Optional.empty());
       var backup = new ByteArrayOutputStream();
       old.backups().write(Optional.empty(), Set.of(), backup);
 
