@@ -95,7 +95,7 @@ public final class Loads implements AutoCloseable {
     var source = new PartSource(store, uploads, scratch, readers);
     var parts = new Parts(self, calls, source, FileStore.scratch(scratch).folder());
     this.stalls = calls.stalls();
-    this.exports = new Exports(catalog, parts);
+    this.exports = new Exports(catalog, parts, scratch);
     var guide = new SharedGuide(catalog, calls);
     this.seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
     this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch, uploadQueue);
@@ -182,10 +182,6 @@ public final class Loads implements AutoCloseable {
     return commit(change, open, coordinator -> coordinator.runIfUnchangedSince(since));
   }
 
-  public Outcome commit(Change change, Optional<Long> since) {
-    return commit(change, since, OpenChange.unnamed(catalog, Optional.empty()));
-  }
-
   private Outcome commit(Change change, OpenChange open, Function<Coordinator, Outcome> run) {
     ChangeRules.check(change);
     List<Upload> used = change.uploads().stream().map(Receipts::parse).toList();
@@ -235,15 +231,6 @@ public final class Loads implements AutoCloseable {
   public PurgeReport purge(
       Purge.Tickets tickets, boolean endPins, Optional<Long> spareAfter, int waitSeconds) {
     return purge.run(tickets, endPins, spareAfter, waitSeconds);
-  }
-
-  public PurgeReport purge(boolean endPins, int waitSeconds, Optional<Long> sinceIndex) {
-    Purge.Tickets tickets =
-        attempt ->
-            sinceIndex.isPresent()
-                ? attempt.apply(OpenChange.unnamed(catalog, sinceIndex))
-                : OpenChange.untilInTime(catalog, attempt);
-    return purge(tickets, endPins, Optional.empty(), waitSeconds);
   }
 
   /** Waits until any files of an earlier release have been rewritten. */

@@ -20,10 +20,14 @@ public final class ContigRoom implements AutoCloseable {
     return room;
   }
 
+  public static boolean isTakenBy(long contigs) {
+    return contigs > MANY_CONTIGS;
+  }
+
   private ContigRoom() {}
 
   void growTo(long contigs, long headerChars) {
-    if (!held && (contigs > MANY_CONTIGS || headerChars > MANY_HEADER_CHARS)) {
+    if (!held && (isTakenBy(contigs) || headerChars > MANY_HEADER_CHARS)) {
       MANY.acquireUninterruptibly();
       held = true;
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
+import java.util.List;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.dna.BinText;
@@ -35,12 +36,16 @@ public final class FastaExport {
   /** The texts are those of all the directory's bins, in its order. */
   public static void write(Directory directory, Iterator<BinText> texts, OutputStream out)
       throws IOException {
-    var export = new FastaExport(directory, texts, out);
-    for (Directory.Contig contig : directory.contigs()) {
+    new FastaExport(directory, texts, out).write(directory.contigs());
+  }
+
+  /** Whole records, in the directory's order. */
+  public void write(List<Directory.Contig> contigs) throws IOException {
+    for (Directory.Contig contig : contigs) {
       if (contig.length() == 0) {
         var _ = texts.next();
       }
-      export.write(directory.header(contig), contig, 0, contig.length());
+      write(directory.header(contig), contig, 0, contig.length());
     }
   }
 

@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -18,7 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.Uncheck;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
@@ -61,26 +59,36 @@ public final class StoredSample {
     return withDirectory(directory -> directory);
   }
 
-  /** Opens the stream only once the directory has been read. */
-  void export(@Nullable String region, Supplier<OutputStream> out) {
+  /** Opens the stream only once the region has been found. */
+  void exportRegion(String region, Supplier<OutputStream> out) {
     var _ =
         withDirectory(
             directory -> {
-              try {
-                if (region == null) {
-                  FastaExport.write(directory, inRounds(directory.bins()), out.get());
-                } else {
-                  Window window = Window.parse(region, directory);
-                  Iterator<BinText> texts =
-                      inRounds(window.contig().binsWith(window.start(), window.end()));
-                  new FastaExport(directory, texts, out.get())
-                      .write(window.name(), window.contig(), window.start(), window.end());
-                }
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
+              Window window = Window.parse(region, directory);
+              Iterator<BinText> texts =
+                  inRounds(window.contig().binsWith(window.start(), window.end()));
+              var export = new FastaExport(directory, texts, out.get());
+              Uncheck.run(
+                  () -> export.write(window.name(), window.contig(), window.start(), window.end()));
               return directory;
             });
+  }
+
+  /** Writes whole contigs from the first on, until they have so many bases. Returns the next. */
+  int exportContigs(int first, long bases, Supplier<OutputStream> out) {
+    return withDirectory(
+        directory -> {
+          List<Directory.Contig> all = directory.contigs();
+          List<Bin> bins = new ArrayList<>();
+          int next = first;
+          for (long taken = 0; next < all.size() && taken < bases; next++) {
+            taken += all.get(next).length();
+            bins.addAll(all.get(next).bins());
+          }
+          List<Directory.Contig> some = all.subList(first, next);
+          Uncheck.run(() -> new FastaExport(directory, inRounds(bins), out.get()).write(some));
+          return next;
+        });
   }
 
   private Iterator<BinText> inRounds(List<Bin> bins) {
