@@ -1,5 +1,6 @@
 package org.seqshard.ingest.commit;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.common.engine.Dataset;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
 import org.seqshard.ingest.transfer.Receipts;
@@ -28,6 +30,7 @@ import org.seqshard.wire.ChangeReply;
 import org.seqshard.wire.ChangeRequest;
 import org.seqshard.wire.ChangeTicket;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.SampleEffect;
 import org.seqshard.wire.Upload;
 
 /** Sees one change through to its commit, on this node or on the one that is building. */
@@ -61,12 +64,7 @@ public final class Coordinator {
    * samples. The ticket covers all that comes after this look.
    */
   public Outcome runIfUnchangedSince(Optional<Long> version) {
-    return open.make(
-        () -> {
-          requireUnchangedSince(version);
-          return Tries.run(this::tryOnce);
-        },
-        Coordinator::told);
+    return runAfter(() -> requireUnchangedSince(version));
   }
 
   private void requireUnchangedSince(Optional<Long> version) {
@@ -96,7 +94,36 @@ public final class Coordinator {
   }
 
   public Outcome run() {
-    return open.make(() -> Tries.run(this::tryOnce), Coordinator::told);
+    return runAfter(() -> {});
+  }
+
+  private Outcome runAfter(Runnable check) {
+    return open.make(
+        () -> {
+          try {
+            check.run();
+            return Tries.run(this::tryOnce);
+          } catch (SeqshardException e) {
+            if (e.code() == ErrorCode.UNKNOWN_NAME && !change.remove().isEmpty()) {
+              confirmAbsence();
+            }
+            throw e;
+          }
+        },
+        Coordinator::told);
+  }
+
+  /** A removal that is refused for an unknown name still calls off a stopped load of that name. */
+  private void confirmAbsence() {
+    CatalogState state = catalog.current();
+    Dataset stored = state.dataset();
+    var absent = change.remove().stream().filter(name -> stored.find(name).isEmpty()).toList();
+    if (absent.isEmpty()) {
+      return;
+    }
+    var own = OpenChange.unnamed(catalog, Optional.empty());
+    own.intend(Maps.toMap(absent, _ -> SampleEffect.CONFIRMS_ALL), state);
+    var _ = own.confirm(state, state.version());
   }
 
   private static Outcome told(ChangeOutcome outcome) {
