@@ -7,6 +7,7 @@ import static org.seqshard.index.store.FileFormat.INT;
 import static org.seqshard.index.store.FileFormat.LONG;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -47,9 +50,29 @@ public final class StoredFile {
   private final MemorySegment checksums;
 
   static StoredFile map(FileRef ref, Path path, Runnable onDamage) throws IOException {
+    return map(ref, path, onDamage, Mappings::readingAhead);
+  }
+
+  /** Maps the file only while the reader runs, which must keep none of its bytes. */
+  public static void readOnce(
+      FileRef ref, Path path, Runnable onDamage, Consumer<StoredFile> reader) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      StoredFile file =
+          map(ref, path, onDamage, c -> c.map(FileChannel.MapMode.READ_ONLY, 0, c.size(), arena));
+      Optional<String> damage = file.frameDamage();
+      if (damage.isPresent()) {
+        throw file.damaged(damage.get());
+      }
+      reader.accept(file);
+    }
+  }
+
+  private static StoredFile map(
+      FileRef ref, Path path, Runnable onDamage, IOFunction<FileChannel, MemorySegment> mapper)
+      throws IOException {
     var attributes = Files.readAttributes(path, BasicFileAttributes.class);
     try (var channel = FileChannel.open(path)) {
-      MemorySegment whole = Mappings.readingAhead(channel);
+      MemorySegment whole = mapper.apply(channel);
       return new StoredFile(
           new Source(
               ref,

@@ -37,7 +37,7 @@ public final class PartSource {
 
   public List<MemorySegment> read(PartsRequest request) {
     return switch (request.getPartsCase()) {
-      case UPLOADS -> uploads.slices(request.getUploads());
+      case UPLOADS -> uploads.slices(request.getUploads(), scratch);
       case STRETCHES -> uploads.templates().stretches(request.getStretches());
       case WHOLE_UPLOADS ->
           request.getWholeUploads().getUploadsList().stream()

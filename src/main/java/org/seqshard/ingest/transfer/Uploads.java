@@ -1,7 +1,9 @@
 package org.seqshard.ingest.transfer;
 
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -9,12 +11,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.bins.StagedGenome;
 import org.seqshard.index.regions.StagedTrack;
+import org.seqshard.index.store.FileOutput;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.Addition;
+import org.seqshard.wire.FileKind;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.Upload;
 
@@ -22,6 +29,9 @@ import org.seqshard.wire.Upload;
 public final class Uploads {
   /** Long enough for a batch of human genomes to arrive over a slow link. */
   static final Duration KEPT_FOR = Duration.ofHours(12);
+
+  /** With more, none stays mapped: a batch may have more files than a process has mappings. */
+  private static final int MOST_MAPPED = 4096;
 
   private static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
 
@@ -65,36 +75,83 @@ public final class Uploads {
   }
 
   /** As {@link PartsRequest} has them. */
-  List<MemorySegment> slices(PartsRequest.Slices request) {
+  List<MemorySegment> slices(PartsRequest.Slices request, Path scratch) {
+    if (kept.size() > MOST_MAPPED) {
+      return copiedSlices(request, scratch);
+    }
+    return request.getAdditionsList().stream()
+        .flatMap(addition -> slices(request, addition, open(addition.getUpload())).stream())
+        .toList();
+  }
+
+  private static List<MemorySegment> slices(
+      PartsRequest.Slices request, Addition addition, StoredFile file) {
     int low = request.getLow();
     int high = request.getHigh();
-    List<MemorySegment> parts = new ArrayList<>();
-    for (Addition addition : request.getAdditionsList()) {
-      StoredFile file = open(addition.getUpload());
-      if (addition.getTrack().isEmpty()) {
-        var genome = new StagedGenome(file);
-        int key = DirectoryFiles.keyOf(addition.getSample());
-        parts.add(genome.slice(low, high));
-        parts.add(low <= key && key < high ? genome.directory() : NO_BYTES);
-      } else {
-        parts.add(new StagedTrack(file).slice(low, high));
-        parts.add(NO_BYTES);
-      }
+    if (!addition.getTrack().isEmpty()) {
+      return List.of(new StagedTrack(file).slice(low, high), NO_BYTES);
     }
-    return parts;
+    var genome = new StagedGenome(file);
+    int key = DirectoryFiles.keyOf(addition.getSample());
+    return List.of(
+        genome.slice(low, high), low <= key && key < high ? genome.directory() : NO_BYTES);
+  }
+
+  /** Into one file, which stays mapped after it is deleted. */
+  private List<MemorySegment> copiedSlices(PartsRequest.Slices request, Path scratch) {
+    try (var copies = Workspace.within(scratch);
+        FileOutput out = copies.store().create(FileKind.STAGED_GENOME)) {
+      List<Long> bounds = new ArrayList<>(List.of(out.position()));
+      for (Addition addition : request.getAdditionsList()) {
+        readOnce(
+            addition.getUpload(),
+            file -> {
+              for (MemorySegment slice : slices(request, addition, file)) {
+                out.write(slice);
+                bounds.add(out.position());
+              }
+            });
+      }
+      MemorySegment all = copies.store().open(out.finish()).readAll();
+      return IntStream.range(1, bounds.size())
+          .mapToObj(i -> all.asSlice(bounds.get(i - 1), bounds.get(i) - bounds.get(i - 1)))
+          .toList();
+    }
+  }
+
+  private void readOnce(Upload upload, Consumer<StoredFile> reader) {
+    Path path = storeOf(upload).path(upload.getFile().getName());
+    try {
+      StoredFile.readOnce(upload.getFile(), path, () -> discard(upload), reader);
+    } catch (IOException _) {
+      throw lose(upload);
+    } catch (SeqshardException e) {
+      throw has(upload) ? e : lose(upload);
+    }
   }
 
   StoredFile open(Upload upload) {
+    FileStore store = storeOf(upload);
+    try {
+      // A store keeps what it has mapped.
+      return (kept.size() > MOST_MAPPED ? FileStore.scratch(store.folder()) : store)
+          .open(upload.getFile());
+    } catch (SeqshardException _) {
+      throw lose(upload);
+    }
+  }
+
+  private FileStore storeOf(Upload upload) {
     Kept found = kept.get(upload);
     if (found == null) {
       throw Receipts.lost(List.of(upload));
     }
-    try {
-      return found.workspace().store().open(upload.getFile());
-    } catch (SeqshardException _) {
-      discard(upload);
-      throw Receipts.lost(List.of(upload));
-    }
+    return found.workspace().store();
+  }
+
+  private SeqshardException lose(Upload upload) {
+    discard(upload);
+    return Receipts.lost(List.of(upload));
   }
 
   /** Discards an upload that a commit has used, and keeps its template for later senders. */

@@ -1,6 +1,5 @@
 package org.seqshard.ingest.upload;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -20,8 +19,11 @@ import org.seqshard.wire.UploadList;
 
 /** Asks after uploads at the nodes that hold them. */
 public final class UploadHolders {
-  private static final int DEADLINE_SECONDS = 15;
+  private static final Duration DEADLINE = Duration.ofSeconds(15);
   private static final Duration DISCARD_AWAITED_FOR = Duration.ofSeconds(2);
+
+  /** Added to both for each upload: deleting those of the largest batch takes half a minute. */
+  private static final Duration AN_UPLOAD = Duration.ofMillis(1);
 
   private final Catalog catalog;
   private final NodeCalls calls;
@@ -51,7 +53,9 @@ public final class UploadHolders {
           var _ = ask(uploads, Upload::getNode, question);
           var _ = ask(uploads, Upload::getSecondNode, question);
         };
-    Uninterruptibles.joinUninterruptibly(Thread.startVirtualThread(inTurn), DISCARD_AWAITED_FOR);
+    Uninterruptibles.joinUninterruptibly(
+        Thread.startVirtualThread(inTurn),
+        DISCARD_AWAITED_FOR.plus(AN_UPLOAD.multipliedBy(uploads.size())));
   }
 
   /** The uploads in the nodes' answers, and those of nodes that gave none. */
@@ -70,11 +74,11 @@ public final class UploadHolders {
     if (!catalog.current().nodes().containsKey(node) || calls.isGone(node)) {
       return uploads;
     }
+    Duration deadline = DEADLINE.plus(AN_UPLOAD.multipliedBy(uploads.size()));
     UploadList list = UploadList.newBuilder().addAllUploads(uploads).build();
     try {
       return calls
-          .call(
-              node, stub -> question.apply(stub.withDeadlineAfter(DEADLINE_SECONDS, SECONDS), list))
+          .call(node, stub -> question.apply(stub.withDeadlineAfter(deadline), list))
           .getUploadsList();
     } catch (SeqshardException _) {
       return uploads;
