@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Chores;
 import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * there may be no other copy. Thread-safe.
  */
 public final class FileStore {
+  /** A detail of a refusal for too many files, while merges and clean-up are removing some. */
+  public static final String GETTING_FEWER = "getting_fewer";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileStore.class);
   private static final Pattern NAME = Pattern.compile("[0-9a-f]{32}");
 
@@ -280,7 +284,7 @@ public final class FileStore {
 
   /** Throws if a load should add no files here, since they might not all be mapped. */
   public void requireRoomForLoad() {
-    MappingBudget.OF_PROCESS.requireRoomForLoad(openings.size());
+    MappingBudget.OF_PROCESS.requireRoomForLoad(openings.size(), Chores.STEADY_CLOCK.instant());
   }
 
   public void delete(String name) {

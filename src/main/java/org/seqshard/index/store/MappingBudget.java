@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -18,6 +21,7 @@ final class MappingBudget {
   static final int GROWTH_PER_COLLECTION = 4096;
 
   private static final int LINUX_DEFAULT_LIMIT = 65_530;
+  private static final Duration FEWER_FILES_WITHIN = Duration.ofMinutes(5);
   private static final Cleaner CLEANER = Cleaner.create();
 
   static final MappingBudget OF_PROCESS = new MappingBudget(systemLimit());
@@ -26,6 +30,11 @@ final class MappingBudget {
   private int taken;
   private int leastSinceCollection;
   private boolean collecting;
+
+  /** The fewest files for which a load was refused, since the last that was not. */
+  private int fewestFiles = Integer.MAX_VALUE;
+
+  private Instant fewestAt = Instant.MIN;
 
   MappingBudget(int limit) {
     this.limit = limit;
@@ -60,15 +69,28 @@ final class MappingBudget {
     CLEANER.register(owner, this::giveBack);
   }
 
-  /** A file takes up to two mappings. The other half of the limit is for merges and the deleted. */
-  void requireRoomForLoad(int files) {
-    if (files > limit / 4) {
-      throw new SeqshardException(
-          ErrorCode.OVERLOADED,
-          ("A node has %d files, and takes no load above %d, a quarter of vm.max_map_count. "
-                  + "Wait for merges and clean-up, or raise that limit.")
-              .formatted(files, limit / 4));
+  /**
+   * A file takes up to two mappings. The other half of the limit is for merges and the deleted. The
+   * refusal says whether the files are still getting fewer.
+   */
+  synchronized void requireRoomForLoad(int files, Instant now) {
+    if (files <= limit / 4) {
+      fewestFiles = Integer.MAX_VALUE;
+      return;
     }
+    if (files < fewestFiles) {
+      fewestFiles = files;
+      fewestAt = now;
+    }
+    throw new SeqshardException(
+        ErrorCode.OVERLOADED,
+        ("A node has %d files, and takes no load above %d, a quarter of vm.max_map_count. "
+                + "Wait for merges and clean-up, or raise that limit.")
+            .formatted(files, limit / 4),
+        now.isBefore(fewestAt.plus(FEWER_FILES_WITHIN))
+            ? Map.of(FileStore.GETTING_FEWER, true)
+            : Map.of(),
+        null);
   }
 
   private synchronized void giveBack() {

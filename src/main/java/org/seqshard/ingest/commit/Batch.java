@@ -11,6 +11,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Outcome;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
@@ -146,6 +147,7 @@ final class Batch {
     }
     // A builder has too many files, which may last. Clients wait out OVERLOADED without end.
     return failure.code() == ErrorCode.OVERLOADED
+            && !failure.details().containsKey(FileStore.GETTING_FEWER)
         ? new Tries.Final(ErrorCode.UNAVAILABLE, failure.getMessage())
         : failure;
   }

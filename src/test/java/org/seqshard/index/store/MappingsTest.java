@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -154,9 +156,27 @@ class MappingsTest {
   void loadsStopAtAQuarterOfTheLimit() {
     var budget = new MappingBudget(80);
 
-    budget.requireRoomForLoad(20);
-    var error = assertThrows(SeqshardException.class, () -> budget.requireRoomForLoad(21));
+    budget.requireRoomForLoad(20, Instant.EPOCH);
+    var error =
+        assertThrows(SeqshardException.class, () -> budget.requireRoomForLoad(21, Instant.EPOCH));
 
     assertTrue(error.getMessage().contains("no load above 20"), error.getMessage());
+  }
+
+  @Test
+  void loadIsToldToWaitForAsLongAsTheFilesGetFewer() {
+    var budget = new MappingBudget(80);
+    BiPredicate<Integer, Integer> waits =
+        (files, minute) ->
+            assertThrows(
+                    SeqshardException.class,
+                    () -> budget.requireRoomForLoad(files, Instant.ofEpochSecond(60L * minute)))
+                .details()
+                .containsKey(FileStore.GETTING_FEWER);
+
+    assertTrue(waits.test(30, 0) && waits.test(32, 4) && waits.test(29, 8) && waits.test(31, 12));
+    assertFalse(waits.test(29, 14));
+    budget.requireRoomForLoad(20, Instant.ofEpochSecond(900));
+    assertTrue(waits.test(40, 16));
   }
 }
