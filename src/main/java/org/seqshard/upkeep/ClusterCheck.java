@@ -89,8 +89,8 @@ public record ClusterCheck(Catalog catalog, Peers peers) {
     return Calls.await(reply);
   }
 
-  private static List<String> lackingCopies(CatalogState state) {
-    int needed = state.settings().getMinCopies();
+  private List<String> lackingCopies(CatalogState state) {
+    int needed = Placement.of(state, catalog::downFor).neededCopies();
     return state.ranges().stream()
         .filter(range -> range.getReplicasCount() < needed)
         .map(

@@ -62,7 +62,7 @@ record Survey(String self, CatalogState state, Placement placement, List<Range> 
   }
 
   int copies() {
-    return Math.max(placement.copies(), state.settings().getMinCopies());
+    return placement.neededCopies();
   }
 
   private Stream<String> liveReplicas(Range range) {

@@ -70,10 +70,14 @@ public final class Placement {
     return copies;
   }
 
+  /** The same, but never fewer than a commit needs. */
+  public int neededCopies() {
+    return Math.max(copies, state.settings().getMinCopies());
+  }
+
   /** How many of a range's replicas must take part in a change. The others catch up afterwards. */
   public int enoughOf(int replicas) {
-    int needed = Math.max(copies, state.settings().getMinCopies());
-    return Math.min(replicas, Math.max(needed, replicas * 3 / 4));
+    return Math.min(replicas, Math.max(neededCopies(), replicas * 3 / 4));
   }
 
   /** The nodes that should hold a range. One that has only just gone down is still among them. */

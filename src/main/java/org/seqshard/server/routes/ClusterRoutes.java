@@ -8,6 +8,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.net.Timing;
+import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Suggestion;
@@ -42,7 +43,9 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
   private void status(Exchange exchange) throws IOException {
     boolean quorum = hasQuorum(catalog);
     var reports = activities.gather();
-    exchange.sendJson(ClusterStatus.of(catalog.current(), reports, quorum));
+    CatalogState state = catalog.current();
+    int neededCopies = Placement.of(state, catalog::downFor).neededCopies();
+    exchange.sendJson(ClusterStatus.of(state, reports, quorum, neededCopies));
   }
 
   private void callState(Exchange exchange) throws IOException {

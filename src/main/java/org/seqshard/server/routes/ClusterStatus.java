@@ -58,7 +58,8 @@ public record ClusterStatus(
   public record Task(String node, String task) {}
 
   /** A node is up if it has reported. */
-  static ClusterStatus of(CatalogState state, Map<String, ActivityReport> reports, boolean quorum) {
+  static ClusterStatus of(
+      CatalogState state, Map<String, ActivityReport> reports, boolean quorum, int neededCopies) {
     List<Range> ranges =
         state.ranges().stream().map(r -> describe(r, reports::containsKey)).toList();
     Map<String, List<Range>> held = new HashMap<>();
@@ -85,6 +86,13 @@ public record ClusterStatus(
     List<SampleRecord> samples = state.dataset().samples();
     int copies = state.settings().getMinCopies();
     List<String> problems = problems(nodes, ranges, copies, quorum);
+    long lacking =
+        ranges.stream()
+            .filter(r -> r.available >= copies && r.replicas.size() < neededCopies)
+            .count();
+    if (lacking > 0) {
+      problems.add("Ranges that have yet to get all " + neededCopies + " copies: " + lacking + ".");
+    }
     state.voters().stream()
         .filter(voter -> !state.nodes().containsKey(voter))
         .forEach(voter -> problems.add("Voter " + voter + " has moved, and is not yet replaced."));
