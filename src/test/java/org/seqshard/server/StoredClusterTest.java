@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,7 +19,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
@@ -39,13 +40,21 @@ import org.seqshard.tools.client.Client;
 import org.seqshard.tools.client.Loader;
 import org.seqshard.tools.client.Progress;
 import org.seqshard.upkeep.ClusterCheck;
+import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.CatalogImage;
 
 /**
  * Every release reads what earlier ones wrote. {@code src/test/stored-cluster/write} adds a folder.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.1.0-landmarks", "format-4"})
+@CsvSource({
+  "0.1.0, false",
+  "0.1.0-landmarks, false",
+  "format-4, false",
+  "0.1.0-killed, true",
+  "0.2.0-killed, true",
+  "catalog-3, true"
+})
 class StoredClusterTest {
   private static final Path STORED = Path.of("src/test/stored-cluster");
   private static final String TOKEN = "only-for-the-stored-test-cluster-0123456789";
@@ -62,9 +71,13 @@ class StoredClusterTest {
 
   private final Path stored;
 
+  /** The node was killed, right after changes to its users and pins. */
+  private final boolean killed;
+
   @TempDir Path folder;
 
-  StoredClusterTest(String release) {
+  StoredClusterTest(String release, boolean killed) {
+    this.killed = killed;
     this.stored = STORED.resolve(release);
   }
 
@@ -94,6 +107,10 @@ class StoredClusterTest {
 
       assertFalse(node.catalog().current().awaitsMigration());
       assertEquals(30, client.versions().days());
+      CatalogHead head = node.catalog().current().head();
+      assertEquals(killed ? Set.of("admin", "ada") : Set.of("admin"), head.getUsersMap().keySet());
+      assertEquals(
+          killed ? Map.of("first", 1L, "last", 4L) : Map.of("first", 1L), head.getPinsMap());
       assertAnswers(client, "first", samples("version-1"));
       assertAnswers(client, "4", samples("version-4"));
       for (SampleInput sample : samples("version-4")) {
