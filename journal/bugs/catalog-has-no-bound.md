@@ -16,7 +16,7 @@ An independent model-run tester of the operator's tools found it, as the cause o
 
 **Tries.** One bound of 256 MiB would have refused to retag 9,000 such samples beside a pin. Weighing records by their heap would have refused cohorts with many short attributes, which work today.
 
-**Script.** Three real nodes took 9,000 samples of 16,000 characters, a pin and a retag of all, and refused the second such round at 399 MB. They then restarted after a kill in 50 s, filled an emptied node, and took changes after an unpin.
+**Script.** Three real nodes took 9,000 samples of 16,000 characters, a pin and a retag of all, and refused the second such round at 399 MB. They then restarted after a kill in 50 s, filled an emptied node, and took changes after an unpin. Release 0.2.0 itself died at 330 MB; its folder then started, and the next change took it to 266 MB.
 
 **Cost.** With so large a catalog, fewer than the newest 10 versions may be retained. Loads that are built together are refused together.
 

@@ -10,6 +10,8 @@ An independent model-run tester of the fixes named it as a lead. No release had 
 
 **Fix.** A cluster was never loaded if it has no range and has given out no sample id. A restore's records wait under numbers that no version reaches. The restored version has the backup's number, or the next one if the cluster is past that.
 
+**Script.** After the fix, three real nodes were recovered with one, which then took a backup and a load. It was not run before the fix.
+
 **A try that was dropped.** Not leaping from version 0 is simpler, but the lost voters may have made version 1.
 
 **Left.** Such a restore, when it is run again, is refused instead of naming its version.

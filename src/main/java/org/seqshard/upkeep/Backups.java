@@ -189,7 +189,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
   }
 
   private static void requireEmpty(CatalogState state) {
-    if (state.version() != 0) {
+    if (!state.wasNeverLoaded()) {
       throw new SeqshardException(
           ErrorCode.CONFLICT,
           "This cluster is at version %d. A backup can only be restored into a new cluster."
