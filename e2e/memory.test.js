@@ -1,4 +1,4 @@
-// Many callers of every kind of query, on nodes with a small heap.
+// Many callers of every kind of query and of change, on nodes with a small heap.
 
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
@@ -82,6 +82,9 @@ async function assertAllLive() {
 const matches = (motif) => `FROM matches WHERE motif = '${motif}' AND mismatches <= 2`;
 const tract = matches("A".repeat(24));
 const guides = times(500, () => `'${bases(20)}'`).join(", ");
+const notes = "FROM regions WHERE track = 'note'";
+const half = `${notes} AND chrom_start < 1000000`;
+const long = "FROM regions WHERE track = 'long'";
 const KINDS = [
   ["censuses of a repeat", 300, `SELECT sample, count(*) ${tract} GROUP BY sample`, "seek"],
   ["scans for a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "scan"],
@@ -113,6 +116,34 @@ const KINDS = [
     `SELECT count(*) FROM matches a JOIN matches b ON inside(a.locus, b.locus)
      WHERE a.motif = '${"A".repeat(24)}' AND b.motif = '${"A".repeat(25)}'`,
   ],
+  ["local seeks of a repeat", 200, `SELECT sample, count(*) ${tract} GROUP BY sample`, "local"],
+  ["listings of regions", 24, `SELECT * ${notes}`],
+  [
+    "joins within the halo",
+    100,
+    `SELECT count(*) FROM regions a JOIN regions b ON near(a.locus, b.locus, 100)
+     WHERE a.track = 'note' AND b.track = 'note'`,
+  ],
+  [
+    "joins by value",
+    60,
+    `SELECT count(*) FROM (SELECT name ${notes}) a JOIN (SELECT name ${notes}) b USING (name)`,
+  ],
+  ["nearest regions", 60, `SELECT count(DISTINCT nearest_name(locus, 'note')) ${tract}`],
+  ["windows", 60, `SELECT max(n) FROM (SELECT rank() OVER (ORDER BY name) AS n ${notes})`],
+  ["distinct values", 60, `SELECT count(DISTINCT name), median(chrom_start) ${half}`],
+  ["subqueries", 60, `SELECT count(*) ${notes} AND name IN (SELECT name ${notes})`],
+  ["set operations", 60, `SELECT name ${half} EXCEPT SELECT name ${half} AND chrom_start > 0`],
+  [
+    "aggregates of long text",
+    24,
+    `SELECT sum(length(s)) FROM (SELECT max(sequence_at(locus)) AS s ${long} GROUP BY chrom_start)`,
+  ],
+  [
+    "top rows of long text",
+    24,
+    `SELECT sequence_at(locus) AS s ${long} ORDER BY s, chrom_start LIMIT 20`,
+  ],
 ];
 
 for (const [kind, callers, sql, search = "auto"] of KINDS) {
@@ -136,6 +167,46 @@ for (const [kind, callers, sql, search = "auto"] of KINDS) {
     );
   });
 }
+
+test("changes of every kind at once are made, beside sorts and exports", async () => {
+  const command = (...args) =>
+    succeed(launcher, args, { SEQSHARD_URL: url, SEQSHARD_TOKEN: token });
+  const genome = bases(20_000);
+  const records = (name, count, text) => times(count, (i) => `>${name}${i}\n${text()}\n`).join("");
+  const everyBase = (i) => `D${i % 64}\t${i >> 6}\t${(i >> 6) + 1 + below(3)}\n`;
+  await writeFile(join(scratch, "more.bed"), times(100_000, (i) => `c\t${i}\t${i + 9}\n`).join(""));
+  await writeFile(join(scratch, "more.tsv"), "sample\ttrack:more\ntracts\tmore.bed\n");
+
+  await Promise.all([
+    load(
+      "unrelated",
+      records("U", 4, () => bases(1_000_000)),
+      {},
+      "?split=contig",
+    ),
+    load(
+      "contigs",
+      records("c", 20_000, () => bases(60)),
+      {},
+    ),
+    load(
+      "dense",
+      records("D", 64, () => genome),
+      { "base.bed": times(64 * 19_000, everyBase).join("") },
+      "?split=contig",
+    ),
+    command("amend", "more.tsv"),
+    command("remove", "S1").then(() => command("purge")),
+    command("export", "S2"),
+    ...times(24, (caller) =>
+      ask(`SELECT name ${notes} ORDER BY name LIMIT 1 OFFSET 50000`, caller),
+    ),
+  ]);
+
+  await assertAllLive();
+  const counts = "SELECT count(*) FROM regions WHERE track IN ('base', 'more')";
+  assert.match(await command("query", counts), /\b1316000\b/);
+});
 
 test("listings that nobody reads end no node, and leave room for a load and for others", async () => {
   const unread = [];

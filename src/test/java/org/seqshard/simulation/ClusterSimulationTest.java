@@ -19,6 +19,9 @@ import org.seqshard.simulation.Traffic.Report;
 class ClusterSimulationTest {
   private static final long SEED = Long.getLong("seed", 1);
 
+  /** What the benchmark gives a census. */
+  private static final long DEADLINE_MILLIS = 10_000;
+
   private Simulation world = new Simulation(SEED);
 
   private static void assertAllAnswered(Report report, long p99Millis) {
@@ -66,6 +69,7 @@ class ClusterSimulationTest {
     assertEquals(0, onset.unfinished() + overloaded.unfinished(), what);
     assertEquals(Set.of(ErrorCode.OVERLOADED), overloaded.failures.elementSet(), what);
     assertTrue(overloaded.answered() >= 2 * peak && overloaded.p99Millis() < 1_000, what);
+    assertTrue(Math.max(onset.longestMillis(), overloaded.longestMillis()) < DEADLINE_MILLIS, what);
     assertAllAnswered(afterwards, 100);
   }
 

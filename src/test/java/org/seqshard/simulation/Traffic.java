@@ -54,6 +54,10 @@ final class Traffic {
       return millis(waits, 0.99);
     }
 
+    long longestMillis() {
+      return waits.stream().mapToLong(Long::longValue).max().orElse(0) / MILLI;
+    }
+
     private static long millis(List<Long> nanos, double quantile) {
       return nanos.stream().sorted().skip((long) (quantile * nanos.size())).findFirst().orElse(0L)
           / MILLI;
@@ -61,12 +65,13 @@ final class Traffic {
 
     @Override
     public String toString() {
-      return "%d answered, p50 %d, p99 %d, p99.9 %d ms; %d repeats, p50 %d, p99 %d ms; failed %s"
+      return "%d answered, p50 %d, p99 %d, p99.9 %d, longest %d ms; %d repeats, p50 %d, p99 %d ms; failed %s"
           .formatted(
               answered(),
               millis(waits, 0.5),
               p99Millis(),
               millis(waits, 0.999),
+              longestMillis(),
               waitsOfRepeats.size(),
               millis(waitsOfRepeats, 0.5),
               millis(waitsOfRepeats, 0.99),
