@@ -132,6 +132,21 @@ Also tried, with no finding:
 - purges with a template's holder down, or rolled back to before the purge;
 - `synth --load` of 20 batches, twice, while nodes and then the sender were killed. No query saw part of a batch.
 
+## The sixth check
+
+The harness first learned to pin each node to a core, and to judge delay and the ranges that an error names. All runs were on one machine whose cores had other work, at a load average of 30 to 100 on 17.
+
+| seed | nodes | faults | answers | broken |
+| --- | --- | --- | --- | --- |
+| 6002 | 5, pinned | 30, of all 13 kinds that need `--isolate` | 64,069 | nothing |
+| 6001 | 7 | `KILL_EVERY_REPLICA` twice, once with a majority left | 2,965 | nothing; all 8 errors named exactly the lost ranges |
+| 5320, 5314 | 5 and 6, pinned | [a restart of all](bugs/kb1-long-calls-starve.md) | 18,101 | `LOADS_MAKE_PROGRESS`, once |
+| 4105, 6003 | 3 and 5, pinned | 7 [floods](bugs/kb8-flood-of-handshakes.md), after their fix | 16,202 | nothing |
+
+In seed 5320 a replacement took 53 s with no fault in force. It waited behind a purge of 26 s, which dropped its uploads. It sent them again, waited behind another load, and lost them to a second purge. Builds of one sample took 4 to 7 s on those cores. So each purge sends a waiting load to the back of the queue. That was seen once, has no test, and was not changed here.
+
+The limit of 15 s on delay is a sum of two documented waits, and was set before any run. It broke five times in a flood before that was fixed. It asks nothing during a fault of several nodes, which lasts until the cluster is whole, so it excused a query of 28 s just after a restart of all.
+
 ## How the harness is made
 
 - **The model comes from acknowledgements.** Two writers own different samples, and each repeats a change until it is acknowledged. So every version has a known content, also where the first outcome was unknown, and no search over orders is needed. The price is that two writers never race for one sample.

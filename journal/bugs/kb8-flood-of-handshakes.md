@@ -27,6 +27,8 @@ Helidon has no place to step in before a handshake, so the gate is the socket fa
 | and the client tries again after a passed health check | 2 | 1 | 13.5 s | 265 |
 | and after any reply | 3 | 0 | 8.5 s | 0 |
 
+Seed 6003 on five nodes then kept every rule through four floods, with a longest query of 3.2 s.
+
 I took the health check for proof enough that a node lives. But it needs a connection too, and a burst buries that like any other.
 
 Without the gate, its test saw 272 handshakes at once. Without the client's part, its test got "Cannot connect".

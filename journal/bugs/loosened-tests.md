@@ -31,13 +31,13 @@ With the old limit, a stalled disk took 14.4, 16.5 and 12.6 s. A trace of the or
 
 ## Review of the tests changed since `bdbe2ca`
 
-A model-run reviewer who had written none of them read every change to an existing test. Three asked less than before, and are as strict again.
+A model-run reviewer who had written none of them read every change to an existing test up to `a8e0080`. Three asked less than before, and are as strict again.
 
 | test | what was lost | now |
 | --- | --- | --- |
 | `SilentDamageTest.fileCutShortFailsItsReadersAndIsNotHeld` | It had shown that a query's read makes the store give a file up. `holds` sees a cut for itself, so it passed with that report taken out. | `fileIsNotHeldOnceAQueryHasMetItsDamage` uses damage that only a read can find, and fails without the report. |
 | `UpkeepTest.drainingNeverLeavesTooFewCopies` | The second drain is now refused, so upkeep never met two drained nodes. | It also writes that state into the catalog, as an earlier release could have. |
-| `PostgresAgreesTest` | An internal error passed if its message had a word such as `ROLLUP`. | The old conditions hold beside the new list. |
+| `PostgresAgreesTest` | An internal error passed if its message had a word such as `ROLLUP`. | No internal error passes. |
 
 The others are as strict, or follow a behaviour that was changed on purpose:
 
