@@ -58,6 +58,7 @@ for (const [program, recipe] of CLIENTS) {
   test(`${program} keeps each value as it is, with no locale and a .netrc`, async () => {
     await writeFile(join(scratch, "netrc"), "default login anonymous password secret\n");
     const env = { ...cluster, LC_ALL: "C", NETRC: join(scratch, "netrc") };
+    env.SEQSHARD_TOKEN += " ";
     const sql = `SELECT length('α') AS n, 'a, "b"' AS text, CASE WHEN x = 1 THEN 9007199254740993 END AS big
                  FROM (VALUES (1), (2)) t(x) ORDER BY x`;
 

@@ -3,7 +3,9 @@
 .answer <- function(url, request = curl::new_handle()) {
   reply <- curl::curl_fetch_memory(url, request)
   # A transfer that broke is not JSON.
-  answer <- jsonlite::parse_json(rawConnection(reply$content), bigint_as_char = TRUE)
+  content <- rawConnection(reply$content)
+  on.exit(close(content))
+  answer <- jsonlite::parse_json(content, bigint_as_char = TRUE)
   if (reply$status_code != 200) stop(answer$error$message)
   answer
 }
@@ -11,7 +13,7 @@
 # Anyone can listen at an http:// URL, so a node first proves that it knows the token's hash.
 .require_node <- function(url) {
   hex <- function(bytes) paste(as.raw(bytes), collapse = "")
-  key <- as.raw(openssl::sha256(charToRaw(Sys.getenv("SEQSHARD_TOKEN"))))
+  key <- as.raw(openssl::sha256(charToRaw(trimws(Sys.getenv("SEQSHARD_TOKEN")))))
   nonce <- hex(openssl::rand_bytes(32))
   name <- sub("//localhost:", "//127.0.0.1:", url, fixed = TRUE)
   hello <- .answer(paste0(url, "/hello?user=", hex(key[1:8]), "&nonce=", nonce, "&url=", curl::curl_escape(name)))

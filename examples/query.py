@@ -19,7 +19,7 @@ def _answer(reply):
 
 def _require_node(url):
     """Anyone can listen at an http:// URL, so a node first proves that it knows the token's hash."""
-    key = hashlib.sha256(os.environ["SEQSHARD_TOKEN"].encode()).digest()
+    key = hashlib.sha256(os.environ["SEQSHARD_TOKEN"].strip().encode()).digest()
     nonce, name = secrets.token_hex(), url.replace("//localhost:", "//127.0.0.1:")
     hello = _answer(
         requests.get(url + "/hello", {"user": key[:8].hex(), "nonce": nonce, "url": name})

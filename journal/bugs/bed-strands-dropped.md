@@ -13,3 +13,5 @@ An independent model-run tester of the clients loaded strands `1` and `-1` with 
 **What still loads.** A column of only ones and zeros, which is more likely a count, stays the attribute `column6`.
 
 **A lead of the same tester.** A comment such as `# chrom start end` below a header took its place, so a 1-based table was not refused. A comment no longer outranks a header.
+
+**The first fix was too narrow.** An independent model-run tester of the fixes still lost strands written `1.0` and `-1.0`, `pos` and `neg`, or anything under the header `strand`, and a first `-1` after row 200. Every row is now held to the rule, and the header counts.

@@ -25,6 +25,8 @@ Run as a script, the R recipe also printed 3000000000 as `3e+09`, which an indep
 
 The first version also masked the token, as the command line does, and passed its tests. But a mask is for one run of one node. Behind a load balancer the greeting and the query reach different nodes, so recipes that worked would have been refused. The command line collects masks for that, which is too much for a recipe.
 
+An independent model-run tester of the fixes then found that a token with a space after it, which the node takes, failed the greeting. The recipes trim it.
+
 ## Cost
 
 One more call for each query without TLS. R then needs the package openssl.

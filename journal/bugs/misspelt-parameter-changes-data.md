@@ -11,3 +11,5 @@ An independent model-run tester of the clients wrote the command line's options 
 **Fix.** The dispatcher checks every call that needs a token against `openapi.yaml`, so there is no second list to forget. Every parameter that 0.2.0 described is still there. A flag must be `true` or `false`: `replace=True`, as Python writes it, used to mean false.
 
 **Cost.** A node reads the description once.
+
+**The first fix looked only at the URL.** An independent model-run tester of the fixes sent the same parameters with `curl -d`, and they were ignored again. A change that takes no body now refuses one with `=` or `:` in it; `{}`, which many clients add, still passes. A parameter with two values is refused too.

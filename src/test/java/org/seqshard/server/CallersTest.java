@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -208,6 +209,9 @@ class CallersTest {
             Call.post("/v1/pins").with("name", "paper").with("at", 0),
             Call.post("/v1/versions/keep").with("count", 10).with("day", 90),
             Call.post("/v1/purge").with("verify", true),
+            new Call("POST", "/v1/purge", BodyPublishers.ofString("verify=true")),
+            Call.post("/v1/pins", Map.of("version", 0)).with("name", "paper"),
+            Client.queryCall("SELECT 1").with("version", 0).with("version", 1),
             Call.post("/v1/purge").with("end_pins", "ture"),
             Call.get("/v1/fasta").with("sample", "S").with("version", 1))) {
       assertEquals(

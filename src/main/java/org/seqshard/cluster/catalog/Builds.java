@@ -76,6 +76,10 @@ final class Builds {
   static void confirm(Draft draft, ConfirmChange confirm) {
     if (confirm.getPurge()) {
       draft.head.setIdlePurges(draft.head.getIdlePurges() + 1);
+      if (draft.head.getPurgedVersion() == 0) {
+        // A purge of release 0.1.0 left no note, and no older version. Its records are in the logs.
+        draft.head.setPurgedVersion(draft.head.getVersions(0).getVersion());
+      }
     }
     draft.startEpoch();
   }

@@ -81,6 +81,10 @@ final class BedHeader {
     }
   }
 
+  boolean namesStrands() {
+    return names.indexOf("strand") == 5;
+  }
+
   boolean isNamedBed() {
     return namedBed;
   }
@@ -111,7 +115,7 @@ final class BedHeader {
     }
     // A strand further on is another feature's, if the rows have their own.
     boolean stranded =
-        names.indexOf("strand") == 5
+        namesStrands()
             || firstRows.stream().anyMatch(row -> row.size() > 5 && row.get(5).matches("[-+]"));
     for (int column = 3; column < names.size(); column++) {
       boolean matters = column < 6 || (!stranded && names.get(column).equals("strand"));

@@ -4,7 +4,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
@@ -21,15 +20,16 @@ final class BedRows implements RowParser {
   private static final Pattern BLOCKS = Pattern.compile("[0-9,]++");
   private static final Pattern OTHER_STRANDS =
       Pattern.compile(
-          "(?i)[-+]?1|[fr\u2212\u2013]|plus|minus|fwd|rev|forward|reverse|(anti)?sense");
+          "(?i)[-+]?1(\\.0)?|pos|neg|[fr\u2212\u2013]|plus|minus|fwd|rev|forward|reverse|(anti)?sense");
   private static final Pattern UNKNOWN_STRAND =
-      Pattern.compile("(?i)0|u|n/?a|nan|null|none|unknown|both");
+      Pattern.compile("(?i)0(\\.0)?|u|n/?a|nan|null|none|unknown|both");
 
   private final RegionFormat format;
   private final BedLayout layout;
   private final int ownColumns;
   private final List<String> laterNames;
   private final boolean stranded;
+  private final boolean mayBeStranded;
   private final int width;
   private final boolean peaks;
   private boolean mayBeGraph;
@@ -55,8 +55,21 @@ final class BedRows implements RowParser {
                 ? BED12_COLUMNS
                 : List.of();
     List<String> sixth = rows.stream().map(row -> cell(row, 5)).toList();
+    List<String> rest =
+        sixth.stream()
+            .filter(cell -> !isStrand(cell) && !OTHER_STRANDS.matcher(cell).matches())
+            .toList();
     this.stranded =
-        ownColumns == 6 && (sixth.contains("+") || sixth.contains("-") || holdsOtherStrands(sixth));
+        ownColumns == 6
+            && (sixth.contains("+")
+                || sixth.contains("-")
+                || rest.isEmpty()
+                || (header != null
+                    && header.namesStrands()
+                    && sixth.stream()
+                        .anyMatch(
+                            cell -> !isStrand(cell) && !UNKNOWN_STRAND.matcher(cell).matches())));
+    this.mayBeStranded = rest.stream().allMatch(UNKNOWN_STRAND.asMatchPredicate());
     if (header != null
         && rows.stream().allMatch(BedRows::hasValue)
         && rows.stream().anyMatch(row -> Fields.number(row.get(3)) != null)) {
@@ -65,16 +78,6 @@ final class BedRows implements RowParser {
         throw undeclaredGraph();
       }
     }
-  }
-
-  /** Ones and zeros alone are more likely counts. */
-  private static boolean holdsOtherStrands(List<String> column) {
-    Predicate<String> other = OTHER_STRANDS.asMatchPredicate();
-    List<String> rest =
-        column.stream().filter(cell -> !isStrand(cell) && !other.test(cell)).toList();
-    return rest.isEmpty()
-        || (rest.stream().allMatch(UNKNOWN_STRAND.asMatchPredicate())
-            && column.stream().anyMatch(other.and(cell -> !cell.equals("1"))));
   }
 
   private static boolean hasValue(List<String> row) {
@@ -112,7 +115,11 @@ final class BedRows implements RowParser {
             : null;
     String strand = ownColumns == 6 ? cell(cells, 5) : ".";
     if (!isStrand(strand)) {
-      if (stranded) {
+      // Ones and zeros alone are more likely counts.
+      if (stranded
+          || (mayBeStranded
+              && OTHER_STRANDS.matcher(strand).matches()
+              && !strand.startsWith("1"))) {
         throw new Refusal(
             "strand %s is not +, - or a dot. If column 6 is no strand, give the option format=bed5."
                 .formatted(Refusal.quote(strand)));

@@ -3,7 +3,6 @@ package org.seqshard.formats.regions;
 import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -27,7 +26,8 @@ final class GeneParts {
    */
   record Part(Row row, long length, boolean wraps, long line) {}
 
-  private record Gene(Part first, long start, long end, int parts, boolean numbered) {}
+  private record Gene(
+      Part first, @Nullable String name, long start, long end, int parts, boolean numbered) {}
 
   private final SequencedMap<String, Gene> waiting = new LinkedHashMap<>();
   private final SeenNames seen = new SeenNames();
@@ -47,15 +47,15 @@ final class GeneParts {
     String id = identity(row.attributes());
     String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
     Gene gene = waiting.get(key);
-    if (gene != null && isAnother(gene.first.row, row)) {
-      key += "\t" + row.name();
+    if (gene != null && isAnother(gene, row)) {
+      key += "\t" + name(row);
       gene = waiting.get(key);
     }
     if (gene != null) {
       waitingBytes -= gene.first.row.bytes();
       gene = joined(gene, part);
     } else if (id == null || seen.add(key)) {
-      gene = new Gene(part, row.start(), row.end(), 1, number(row) != null);
+      gene = new Gene(part, name(row), row.start(), row.end(), 1, number(row) != null);
     } else {
       throw new Refusal(
           "%s has another row more than 16 MiB of genes earlier. Sort the file by position."
@@ -76,19 +76,26 @@ final class GeneParts {
 
   /** A GTF's ids name copies too, so they tell only where the rows say that they are parts. */
   private static @Nullable String identity(Map<String, String> attributes) {
-    return Stream.of("ID", "transcript_id", "gene_id")
-        .limit(attributes.containsKey("part") ? 3 : 1)
-        .map(attributes::get)
-        .filter(id -> id != null && Fields.optional(id) != null)
-        .findFirst()
-        .orElse(null);
+    return firstOf(
+        attributes,
+        Stream.of("ID", "transcript_id", "gene_id").limit(attributes.containsKey("part") ? 3 : 1));
   }
 
   /** Annotations that were joined use each other's IDs, for genes with other names. */
-  private static boolean isAnother(Row first, Row row) {
-    return number(row) == null
-        && !Objects.equals(first.name(), row.name())
-        && Stream.of(first, row).noneMatch(r -> Objects.equals(r.name(), r.attributes().get("ID")));
+  private static boolean isAnother(Gene gene, Row row) {
+    String name = name(row);
+    return number(row) == null && name != null && gene.name != null && !name.equals(gene.name);
+  }
+
+  private static @Nullable String name(Row row) {
+    return firstOf(row.attributes(), Stream.of("Name", "gene_name", "gene"));
+  }
+
+  private static @Nullable String firstOf(Map<String, String> attributes, Stream<String> keys) {
+    return keys.map(attributes::get)
+        .filter(value -> value != null && Fields.optional(value) != null)
+        .findFirst()
+        .orElse(null);
   }
 
   /** NCBI writes part=1 or part=1/3, in the order of transcription. */
@@ -117,6 +124,7 @@ final class GeneParts {
     }
     return new Gene(
         earlier ? part : gene.first,
+        gene.name == null ? name(row) : gene.name,
         Math.min(gene.start, row.start()),
         Math.max(gene.end, row.end()),
         gene.parts + 1,

@@ -1,6 +1,7 @@
 package org.seqshard.formats.sheet;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -17,6 +18,7 @@ import org.seqshard.formats.text.Refusal;
  */
 record MotifColumns(int letters, int name) {
   static final Pattern LETTERS = Pattern.compile("(?i)[ACGTURYSWKMBDHVN]++");
+  static final Pattern PLAIN = Pattern.compile("(?i)[ACGTUN]++");
   static final Pattern BASES = Pattern.compile("(?i)[ACGTUN]{4,}+");
 
   private static final Predicate<String> MOTIF = named("motif");
@@ -29,6 +31,7 @@ record MotifColumns(int letters, int name) {
   private static final Predicate<String> OF_GENES =
       named("(.*[ _.-])?(gene|symbol|factor|tf|protein)([ _.-]?(name|symbol|id))?");
   private static final int LONGEST_GENE_OF_LETTERS = 8;
+  private static final int LONGEST_WORD = 12;
 
   /** Most telling first. */
   private static final List<Predicate<String>> OF_NAMES =
@@ -50,15 +53,18 @@ record MotifColumns(int letters, int name) {
     return OF_LETTERS.test(title);
   }
 
+  /** Words such as "human" have IUPAC letters, but degenerate motifs are written in capitals. */
+  static boolean isNoWord(String letters) {
+    return PLAIN.matcher(letters).matches()
+        || letters.equals(letters.toUpperCase(Locale.ROOT))
+        || letters.length() > LONGEST_WORD;
+  }
+
   /** Empty if the first row is no header. */
   static Optional<MotifColumns> of(List<String> header, List<List<String>> rows) {
     List<Integer> named = columns(header, column -> OF_LETTERS.test(header.get(column)));
-    if (header.stream().anyMatch(BASES.asMatchPredicate())) {
+    if (named.isEmpty() || header.stream().anyMatch(BASES.asMatchPredicate())) {
       return Optional.empty();
-    }
-    if (named.isEmpty()) {
-      boolean afterNames = header.size() == 2 && header.getFirst().matches("(?i)name|id");
-      return Optional.of(new MotifColumns(1, 0)).filter(_ -> afterNames);
     }
     named = preferring(named, column -> mostHold(rows, column, MotifColumns::looksLikeLetters));
     named = preferring(named, column -> !PAM.test(header.get(column)));
@@ -99,7 +105,7 @@ record MotifColumns(int letters, int name) {
     return other != name
         && !MOTIF.test(own)
         && !holdsGenes(other, title, rows)
-        && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell));
+        && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell) && isNoWord(cell));
   }
 
   /** KRAS and many other genes are spelled with IUPAC letters. */

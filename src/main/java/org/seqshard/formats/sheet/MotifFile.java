@@ -2,6 +2,7 @@ package org.seqshard.formats.sheet;
 
 import static org.seqshard.formats.sheet.MotifColumns.BASES;
 import static org.seqshard.formats.sheet.MotifColumns.LETTERS;
+import static org.seqshard.formats.sheet.MotifColumns.PLAIN;
 import static org.seqshard.formats.sheet.MotifColumns.cell;
 
 import java.io.IOException;
@@ -138,9 +139,10 @@ public final class MotifFile {
 
   private static boolean mayBeTheMotif(String name, String letters, boolean spaced) {
     return LETTERS.matcher(name).matches()
+        && MotifColumns.isNoWord(name)
         && !name.equalsIgnoreCase(letters)
         && (name.length() > Math.min(LONGEST_NAME_OF_LETTERS, letters.length())
-            || (spaced && name.matches("(?i)[ACGTUN]++")));
+            || (spaced && PLAIN.matcher(name).matches()));
   }
 
   /**
@@ -149,7 +151,8 @@ public final class MotifFile {
   private boolean startsWithAWord() {
     String first = motifs.isEmpty() ? "" : motifs.getFirst().letters();
     return motifs.size() > 1
-        && (first.length() <= LONGEST_ABBREVIATION || !first.equals(first.toUpperCase(Locale.ROOT)))
+        && ((first.length() <= LONGEST_ABBREVIATION && !PLAIN.matcher(first).matches())
+            || !first.equals(first.toUpperCase(Locale.ROOT)))
         && motifs.stream()
             .skip(1)
             .map(Entry::letters)

@@ -57,10 +57,9 @@ public final class BuildRunner {
     }
   }
 
-  /** Like {@link #run}, but makes every range anew for the retained versions from this one on. */
-  public CommitVersion rebuild(BuildTurns.Turn turn, CatalogState parent, long firstVersion) {
-    var task = BinTask.newBuilder().setRebuild(true).setIndex(parent.index());
-    return run(turn, parent, task.setFirstVersion(firstVersion).build());
+  /** Like {@link #run}, but makes every range anew. */
+  public CommitVersion rebuild(BuildTurns.Turn turn, CatalogState parent, BinTask.Builder how) {
+    return run(turn, parent, how.setRebuild(true).setIndex(parent.index()).build());
   }
 
   private Map<Long, Set<String>> recall(long work) {

@@ -54,7 +54,10 @@ public record BuildSteps(Build build, CatalogState parent) {
     BinTask bins = task.toBuilder().addAllSections(existing.keySet()).build();
     List<Made> made = build.run("bins", binRanges, Stage.newBuilder().setBins(bins).build());
     List<Section> sections =
-        Sections.choose(existing.keySet(), coverage(made), sampleBases(task), parent.settings());
+        task.getOneSection()
+            ? Sections.of(Sections.NO_TRACK, false)
+            : Sections.choose(
+                existing.keySet(), coverage(made), sampleBases(task), parent.settings());
     List<Section> fresh = sections.stream().filter(one -> !existing.containsKey(one)).toList();
     List<SectionRun> runs = runs(made);
     if (!fresh.isEmpty()) {

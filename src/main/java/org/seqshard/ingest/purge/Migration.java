@@ -11,6 +11,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
+import org.seqshard.wire.BinTask;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.Section;
 import org.slf4j.Logger;
@@ -52,11 +53,12 @@ public final class Migration {
   /** Every node calls this again and again, from one thread, and the catalog's leader acts. */
   public void runIfDue() {
     if (catalog.isLeader() && catalog.current().awaitsMigration()) {
-      if (failedBefore || isShortOfRoom()) {
+      boolean tight = failedBefore || isShortOfRoom();
+      if (tight) {
         makeRoom();
       }
       try (BuildTurns.Turn turn = turns.take()) {
-        var _ = turn.keepTrying(() -> rebuild(turn));
+        var _ = turn.keepTrying(() -> rebuild(turn, tight));
       } catch (RuntimeException e) {
         failedBefore = true;
         throw e;
@@ -87,14 +89,15 @@ public final class Migration {
     var _ = purge.verify(CLEAN_UP_SECONDS);
   }
 
-  private long rebuild(BuildTurns.Turn turn) {
+  /** A deep cohort's sections can double the index. If room is tight, the next load makes them. */
+  private long rebuild(BuildTurns.Turn turn, boolean tight) {
     try (StateHold hold = catalog.hold()) {
       CatalogState parent = hold.state();
       if (!parent.awaitsMigration()) {
         return parent.version();
       }
       LOG.info("Rewriting the files of an earlier release. Queries and loads wait for that.");
-      CommitVersion files = builds.rebuild(turn, parent, 0);
+      CommitVersion files = builds.rebuild(turn, parent, BinTask.newBuilder().setOneSection(tight));
       return Tries.commit(catalog, files.toBuilder().setBuild(turn.id()).setMigration(true));
     }
   }

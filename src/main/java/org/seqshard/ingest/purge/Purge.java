@@ -18,6 +18,7 @@ import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.ingest.transfer.NodeCalls;
+import org.seqshard.wire.BinTask;
 import org.seqshard.wire.ChangeOutcome;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.ConfirmChange;
@@ -154,7 +155,8 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
           return open.submit(Command.newBuilder().setConfirmChange(confirm));
         }
         requireNoPins(parent, endPins);
-        var commit = builds.rebuild(turn, parent, basis.getVersion()).toBuilder();
+        var kept = BinTask.newBuilder().setFirstVersion(basis.getVersion());
+        var commit = builds.rebuild(turn, parent, kept).toBuilder();
         commit.setBuild(turn.id()).setParentVersion(parent.version()).setPurge(true);
         if (spareLater) {
           commit.setSpared(basis);

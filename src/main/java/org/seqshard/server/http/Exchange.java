@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 import static org.seqshard.common.api.ChangeRules.LARGEST_BODY_BYTES;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.http.HeaderNames;
@@ -117,6 +118,9 @@ public final class Exchange {
   /** Or a misspelt one, such as that of a version, would change what the call does in silence. */
   void refuseParametersBut(Set<String> known) {
     for (String name : request.query().names()) {
+      if (request.query().all(name).stream().distinct().count() > 1) {
+        throw badInput("The parameter \"%s\" has two values.".formatted(abridge(name)));
+      }
       if (!name.isEmpty() && !known.contains(name)) {
         throw badInput(
             "This call has no parameter \"%s\". It takes %s."
@@ -125,6 +129,15 @@ public final class Exchange {
                     known.isEmpty() ? "none" : String.join(", ", new TreeSet<>(known))));
       }
     }
+  }
+
+  /** All of the body of a call that takes none. Many clients send an empty object all the same. */
+  public byte[] unusedBody() throws IOException {
+    byte[] body = body();
+    if (Bytes.contains(body, (byte) '=') || Bytes.contains(body, (byte) ':')) {
+      throw badInput("This call takes its parameters in the URL, not in a body.");
+    }
+    return body;
   }
 
   public String required(String name) {

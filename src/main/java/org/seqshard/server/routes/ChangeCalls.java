@@ -29,7 +29,7 @@ public record ChangeCalls(Catalog catalog) {
 
   /** For a change that is one command. The supplier may refuse it. */
   void submit(Exchange exchange, Supplier<Command.Builder> command) throws IOException {
-    submit(exchange, exchange.body(), command);
+    submit(exchange, exchange.unusedBody(), command);
   }
 
   void submit(Exchange exchange, byte[] body, Supplier<Command.Builder> command) {

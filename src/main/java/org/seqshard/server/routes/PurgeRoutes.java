@@ -24,7 +24,7 @@ public record PurgeRoutes(Loads loads, ChangeCalls changes) {
     boolean endPins = exchange.flag("end_pins");
     Optional<Long> spareAfter = exchange.number("spare_after", 0, Long.MAX_VALUE);
     int wait = waitSeconds(exchange);
-    byte[] body = exchange.body();
+    byte[] body = exchange.unusedBody();
     PurgeReport report =
         loads.purge(attempt -> changes.make(exchange, body, attempt), endPins, spareAfter, wait);
     exchange.note("version", report.version());

@@ -111,7 +111,7 @@ public record UserRoutes(Catalog catalog) {
           case "admin" -> UserRecord.Role.ADMIN;
           default -> throw new SeqshardException(ErrorCode.BAD_INPUT, "A role is reader or admin.");
         };
-    byte[] body = exchange.body();
+    byte[] body = ChangeCalls.hasId(exchange) ? exchange.body() : exchange.unusedBody();
     // A repeat could not show a token that the first try had drawn.
     String token = ChangeCalls.hasId(exchange) ? null : Tokens.generate();
     UserRecord user =

@@ -253,6 +253,15 @@ class CatalogStateTest {
   }
 
   @Test
+  void firstIdlePurgeSendsNodesAfterTheRecordsThatAnEarlierReleasePurged() {
+    CatalogState state = state().apply(Command.newBuilder().setKeepVersions(1).build());
+    var idle = Command.newBuilder();
+    idle.getConfirmChangeBuilder().setPurge(true).setParentVersion(state.version());
+
+    assertEquals(state.version(), state.apply(idle.build()).head().getPurgedVersion());
+  }
+
+  @Test
   void ruleThatIsWidenedWithAnUnpinRetainsTheVersion() {
     var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
     CatalogState state = state().apply(Command.newBuilder().setPinVersion(pin).build());

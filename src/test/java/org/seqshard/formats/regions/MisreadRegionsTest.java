@@ -104,6 +104,7 @@ class MisreadRegionsTest {
         arguments("a", gtf.replace(' ', '\u00a0'), gtf),
         arguments("a", "track type=\"bedGraph\"\nchr1|1|2|3", "track type=bedGraph\nchr1|1|2|3"),
         arguments("a", "c|start|end|a|b|dir|strand\nchr1|1|2|a|0|+|-", "chr1|1|2|a|0|+|-"),
+        arguments("a", "c|start|end|name|score|strand\nchr1|1|2|a|0|NA", "chr1|1|2|a|0|NA"),
         arguments("a", "V1|V2|V3\nchr1|1|2", "chr1|1|2"),
         arguments("a", "chr|fromPos|toPos\nchr1|1|2", "chr1|1|2"),
         arguments("a", "target|alifrom|alito\nchr1|1|2", "chr1|1|2"),
@@ -142,7 +143,10 @@ class MisreadRegionsTest {
         arguments("a", "\"chr\"|\"start\"|\"end\"\n\"1\"|2|100|400", "row.names=FALSE"),
         arguments("a", "|chr|start|end|name\n1|2|100|400|p", "index=False"),
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
-        arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:1: strand \"NA\""),
+        arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:2: strand \"F\""),
+        arguments("a", "chr1|1|2|a|0|0\n".repeat(300) + "chr1|1|2|b|0|-1.0", "a:301: strand"),
+        arguments("a", "chr1|1|2|a|0|pos\nchr1|1|2|b|0|neg", "a:1: strand"),
+        arguments("a", "c|start|end|name|score|strand\nchr1|1|2|a|0|W", "a:2: strand"),
         arguments("a", "chr|start|end|id|gene|kind|strand\nchr1|1|2|a|b|c|+", "in column 7"),
         arguments("a", "seqnames|start|end\n# chrom start end\nchr1|1|2", "counts from 1"),
         arguments("a", "chr|pos|depth\nchr1|100|250", "a:1: start \"pos\""),
@@ -220,6 +224,15 @@ class MisreadRegionsTest {
   }
 
   @Test
+  void rowWithoutANameJoinsOnlyOneOfTwoNamedGenes() throws IOException {
+    String row = "chr1|.|gene|%d|900|.|+|.|ID=g%s\n";
+    String rows =
+        row.formatted(101, "") + row.formatted(201, ";Name=a") + row.formatted(301, ";Name=b");
+
+    assertEquals("90-105 290-305", places("a?promoters=10:5", rows));
+  }
+
+  @Test
   void repeatedPartMovesNoPromoter() throws IOException {
     String second = "chr1|.|gene|101|200|.|+|.|ID=g;part=2\n";
     String first = "chr1|.|gene|301|400|.|+|.|ID=g;part=1\n";
@@ -253,6 +266,7 @@ class MisreadRegionsTest {
         "+|.|ID=. +|.|ID=. 90-105,290-305",
         "+|.|ID=g;Name=a -|.|ID=g;Name=b 90-105,395-410",
         "+|.|ID=g;Name=a +|.|ID=g 90-105",
+        "+|.|ID=g;Name=g +|.|ID=g;Name=b 90-105,290-305",
         "+|.|ID=g;Name=a;part=1 +|.|ID=g;Name=b;part=2 90-105"
       })
   void geneInPartsHasOnePromoter(String low, String high, String promoters) throws IOException {

@@ -48,13 +48,21 @@ class MisreadTablesTest {
         "name,motif~name,motif~g1,GAATTCGA,",
         "id,sgRNA,gene~g1,GAATTCGA,ACADS",
         "id,sgRNA,target~g1,GAATTCGA,KRAS",
-        "ID,BC~g1,GAATTCGA",
+        "name,sequence,species~g1,GAATTCGA,human",
         "g1 GAATTCGA",
         "# cut sites~name motif~g1  GAATTCGA",
         "# cut sites~>g1~GAAT TCGA~; checked"
       })
   void motifListGivesTheLettersThatItMeans(String text) throws IOException {
     assertEquals(List.of(new MotifFile.Entry("g1", "GAATTCGA")), MotifFile.read(write("m", text)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CpG,CG", "PAM,NGG", "sgKRAS,GAATTC", "mutant,GAATTC", "start,ATG"})
+  void plainRowIsNeitherAHeaderNorTwoMotifs(String row) throws IOException {
+    MotifFile.Entry first = MotifFile.read(write("m", row + "~g1,GAATTCGA")).getFirst();
+
+    assertEquals(row, first.name() + "," + first.letters());
   }
 
   @ParameterizedTest
@@ -79,6 +87,8 @@ class MisreadTablesTest {
         "name,sequence,target~g,ACGTACGTAA,GTACGTAC -> both hold letters",
         "GTGYCAGCMGCC,GGACTACNVGGG -> may be a name or letters",
         "GATAR,MYC -> may be a name or letters",
+        "ID,BC~g,ACGTTACGTAC -> m:1: \"BC\" may be a motif or a column",
+        "id,gene~ACGTTACGTAC,KRAS -> m:1: \"gene\" is not a motif",
         "BC~ACGTTACGTAC -> m:1: \"BC\" may be a motif or a column",
         "ACGTAC,GGTTAA -> m:1: \"ACGTAC\" may be a name or letters",
         "'#515F|GTGYCAGCMGCC~806R|GGACTACH' -> m:1: \"#515F\" may be a name",

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -22,15 +23,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.sheet.SampleSheet;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.ingest.LoadCluster;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.ingest.build.Tries;
 import org.seqshard.upkeep.BackupFolder;
 import org.seqshard.upkeep.Backups;
+import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.RangeKind;
 
@@ -93,7 +97,7 @@ class MigrationCrashTest {
               throw new Tries.Final(ErrorCode.UNAVAILABLE, "No space left on device");
             }
           };
-      restore(cluster, cluster.nodes.getLast());
+      restoreAsDeep(cluster);
 
       assertTrue(
           Patience.await(
@@ -110,9 +114,38 @@ class MigrationCrashTest {
               names.stream().filter(name -> !bins.contains(name)).forEach(node.store::delete));
 
       assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
+      assertFalse(isDeep(cluster));
       cluster.assertHoldsExactly(
           SampleSheet.read(STORED.resolve("inputs/version-4.tsv")).samples());
     }
+  }
+
+  @Test
+  void migrationWithRoomTurnsACohortDeep(@TempDir Path folder) throws IOException {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      restoreAsDeep(cluster);
+
+      assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
+      assertTrue(isDeep(cluster));
+    }
+  }
+
+  private static boolean isDeep(LoadCluster cluster) {
+    return Sections.areDeep(Ranges.bySection(cluster.catalog.state().ranges()).keySet());
+  }
+
+  /** With settings and stated sizes by which so few samples are a deep cohort. */
+  private static void restoreAsDeep(LoadCluster cluster) throws IOException {
+    var changed = new ByteArrayOutputStream();
+    var backup = new BackupFolder(STORED.resolve("0.1.0-landmarks/backup"));
+    try (InputStream in = backup.stream().openStream()) {
+      var manifest = BackupManifest.parseDelimitedFrom(in).toBuilder();
+      manifest.getSettingsBuilder().setDeepAt(1).setRangeBytes(500_000);
+      manifest.getSamplesBuilderList().forEach(sample -> sample.setBases(10 * sample.getBases()));
+      manifest.build().writeDelimitedTo(changed);
+      in.transferTo(changed);
+    }
+    assertEquals(4, cluster.restore(changed.toByteArray()));
   }
 
   private static void restore(LoadCluster cluster, Node node) throws IOException {
