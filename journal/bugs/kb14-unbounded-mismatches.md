@@ -13,6 +13,6 @@
 
 **Result.** The tester's script exited with 1 before the fix and with 0 after it. Both new cases fail on the old code.
 
-**Cost.** `QUALIFY row_number() OVER (ORDER BY mismatches) = 1` now needs a bound.
+**Cost.** `QUALIFY row_number() OVER (ORDER BY mismatches) = 1` then needed a bound; `correlated-best-hit-refused.md` took that back.
 
 **Left.** Counting the groups of a `GROUP BY mismatches` is not taken for a test.

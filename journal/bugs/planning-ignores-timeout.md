@@ -13,4 +13,4 @@
 
 **Result.** On a crowded machine the script's query took 122 s before, and 1.1 s after. Over 18 other huge queries the longest time between two checkpoints was 0.6 s, but for two: see `compiling-ends-node.md` and `named-window-loses-frame.md`. The tests use interfaces that the old code lacks, so they were not run on it.
 
-**Left.** Janino, which compiles the generated code, has no checkpoint; the charge for its memory bounds its work. Planning still takes no turn among heavy queries.
+**Left.** Janino, which compiles the generated code, has no checkpoint; the charge for its memory bounds its work. For its turn among heavy queries, see `planning-starves-others.md`.

@@ -58,8 +58,18 @@ public final class Sql {
     this.budget = budget;
   }
 
-  /** May wait for the engine. Mistakes in the query are thrown from here, before any row. */
+  /** For a query that takes no turns with others. */
   public Result run(Query query, LocusEngine engine, Cancellation cancellation) {
+    return run(query, engine, cancellation, () -> {});
+  }
+
+  /**
+   * May wait for the engine. Mistakes in the query are thrown from here, before any row.
+   *
+   * @param becomeHeavy waits for a turn, if the query takes long to plan
+   */
+  public Result run(
+      Query query, LocusEngine engine, Cancellation cancellation, Runnable becomeHeavy) {
     if (query.text().length() > Query.MAX_CHARS || query.motifs().size() > Query.MAX_MOTIFS) {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
@@ -67,7 +77,7 @@ public final class Sql {
               .formatted(Query.MAX_CHARS, Query.MAX_MOTIFS));
     }
     Shape shape = Shape.of(query.text());
-    Plan plan = plan(shape, cancellation);
+    Plan plan = plan(shape, cancellation, becomeHeavy);
     List<List<String>> motifRows =
         Lists.transform(query.motifs(), motif -> List.of(motif.name(), motif.letters()));
     var execution =
@@ -82,10 +92,17 @@ public final class Sql {
   }
 
   Plan plan(Shape shape, Cancellation cancellation) {
+    return plan(shape, cancellation, () -> {});
+  }
+
+  private Plan plan(Shape shape, Cancellation cancellation, Runnable becomeHeavy) {
     try {
       return plans
           .get(shape.form(), _ -> new LazyPlan())
-          .get(checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, checkpoint), cancellation);
+          .get(
+              checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, checkpoint),
+              cancellation,
+              becomeHeavy);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       for (Throwable link : Throwables.getCausalChain(e)) {
         if (link instanceof SeqshardException known) {

@@ -72,7 +72,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
       exchange.note("sql", shown);
       try (StateHold hold = hold(exchange);
           LocusEngine engine = engine(hold.state(), exchange, search, ticket)) {
-        Result result = sql.run(query, engine, exchange.cancellation());
+        Result result = sql.run(query, engine, exchange.cancellation(), ticket::becomeHeavy);
         try (RowSource _ = result.rows()) {
           format.check(result.headings());
           exchange.setHeader("Seqshard-Version", Long.toString(engine.dataset().version()));

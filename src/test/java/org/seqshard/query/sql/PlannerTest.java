@@ -8,12 +8,18 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -311,6 +317,65 @@ class PlannerTest {
   }
 
   @Test
+  void timeoutThatThePlannerHidesIsStillReported() {
+    var cancellation = new Cancellation();
+    Function<Runnable, Plan> planner =
+        _ -> {
+          cancellation.cancel(ErrorCode.DEADLINE_EXCEEDED, "Too late.");
+          throw new IllegalStateException("Unable to implement");
+        };
+
+    assertEquals(
+        ErrorCode.DEADLINE_EXCEEDED,
+        assertThrows(
+                SeqshardException.class, () -> new LazyPlan().get(planner, cancellation, () -> {}))
+            .code());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "20000, 1"})
+  void onlyLongPlanningTakesAHeavyTurn(int checks, int turns) {
+    var taken = new AtomicInteger();
+    Plan plan = Answers.PUSHED.plan(Shape.of("SELECT 1"), new Cancellation());
+    Function<Runnable, Plan> planner =
+        checkpoint -> {
+          IntStream.range(0, checks).forEach(_ -> checkpoint.run());
+          return plan;
+        };
+
+    assertSame(plan, new LazyPlan().get(planner, new Cancellation(), taken::incrementAndGet));
+    assertEquals(turns, taken.get());
+  }
+
+  /** More planners than carriers, none of which ends before all have begun. */
+  @Test
+  void plannersGiveWayToOtherQueries() throws InterruptedException {
+    Plan plan = Answers.PUSHED.plan(Shape.of("SELECT 1"), new Cancellation());
+    int planners =
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism()
+            + 1;
+    var begun = new CountDownLatch(planners);
+    var enough = new AtomicBoolean();
+    Function<Runnable, Plan> planner =
+        checkpoint -> {
+          begun.countDown();
+          while (!enough.get()) {
+            checkpoint.run();
+          }
+          return plan;
+        };
+
+    try {
+      for (int i = 0; i < planners; i++) {
+        Thread.startVirtualThread(() -> new LazyPlan().get(planner, new Cancellation(), () -> {}));
+      }
+      assertTrue(begun.await(1, TimeUnit.MINUTES));
+    } finally {
+      enough.set(true);
+    }
+  }
+
+  @Test
   void queryThatWaitsForAnothersPlanStopsWhenItIsCancelled() {
     var lazy = new LazyPlan();
     var waiter = new Cancellation();
@@ -319,14 +384,16 @@ class PlannerTest {
     Plan made =
         lazy.get(
             _ -> {
-              var waiting = CompletableFuture.supplyAsync(() -> lazy.get(_ -> plan, waiter));
+              var waiting =
+                  CompletableFuture.supplyAsync(() -> lazy.get(_ -> plan, waiter, () -> {}));
               waiter.cancel(ErrorCode.DEADLINE_EXCEEDED, "Too late.");
               assertInstanceOf(
                   SeqshardException.class,
                   assertThrows(CompletionException.class, waiting::join).getCause());
               return plan;
             },
-            new Cancellation());
+            new Cancellation(),
+            () -> {});
 
     assertSame(plan, made);
   }

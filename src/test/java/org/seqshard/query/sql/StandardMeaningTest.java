@@ -1,9 +1,14 @@
 package org.seqshard.query.sql;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.seqshard.common.Cancellation;
+import org.seqshard.common.SeqshardException;
+import org.seqshard.query.sql.shape.Shape;
 
 /**
  * Queries whose meaning in SQL is not the one that Calcite gives them. See {@link KnownAnswersTest}
@@ -55,6 +60,15 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(
         "SELECT chrom_start FROM regions GROUP BY chrom_start HAVING count(*) = 1 AND 10 / chrom_start > 1",
         "1");
+  }
+
+  @Test
+  @ExpectedToFail
+  void mixedValuesOfASubQueryAreNotSorted() {
+    String query = "SELECT max(a) FROM (SELECT coalesce(attributes['age'], 0) AS a FROM samples)";
+
+    assertThrows(
+        SeqshardException.class, () -> Answers.PUSHED.plan(Shape.of(query), new Cancellation()));
   }
 
   /** In v, x is '5' for sample A and 'NA' for B. */

@@ -1,0 +1,16 @@
+# A subquery's conditions are taken to keep its outer row's loci apart
+
+**State:** fixed
+**Test:** `StandardMeaningTest.harmlessQueryIsNotRefused`, `PostgresAgreesTest.generatedQueriesAgree`
+
+**Found by.** An independent model-run tester of the fixes saw a generated query refused. That query was lost, and the fixer found this one by comparing with 0.2.0 on a real node.
+
+**How it showed.** A join of `g` and `p` by `near` was refused as "never meet" if a subquery had `b.sample = g.sample AND b.sample <> p.sample`.
+
+**Cause.** A subquery is given a grouped copy of its outer rows, which shared their scans. `KeptApart` took the conditions on the copy for conditions on the rows.
+
+**Fix.** The check gives each use of a scan its own identity, and ignores conditions above a grouping of the compared pairs. The comparison with PostgreSQL no longer accepts every such refusal: PostgreSQL must give the same rows with one comparison of loci made false. Of `TOO_LARGE` it accepts only the limit on steps.
+
+**Result.** The case fails without the fix.
+
+**Left.** `g.sample <> p.sample` by itself in such a subquery moves into the copy, and may still be refused.
