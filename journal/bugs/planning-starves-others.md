@@ -13,7 +13,7 @@
 
 **Tried and dropped.** Only yielding. The census still got 429, since the planners held the places.
 
-**Result.** RESULT
+**Result.** In one run of the script after the fix, the first census took 2.4 s and the other nine at most 0.41 s, and all slow queries reported their timeout. The script failed before the fix. The three tests use an interface that the old code lacks, so they were not run on it.
 
 **Cost.** Such a query plans its first part twice.
 
