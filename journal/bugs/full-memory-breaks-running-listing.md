@@ -17,7 +17,7 @@ Found by an independent model-run tester of the fixes. [Charging for replies](re
 
 **Not chosen.** Waiting alone would leave a listing behind unread sorts until their timeout. Reserving 32 MiB as each listing begins would give half the budget to six that need almost none.
 
-**Script.** Two of five kinds broke before, and none after. The arms with groups and with a far join held before too, as the sorts had left them enough. Full shards were shown only in simulation. The tests were seen to fail with the fix switched off.
+**Script.** Two of five kinds broke before, and none after. With a still larger sort in its last arm, the listing waited until the other sorts had ended, and then came whole. The arms with groups and with a far join held before too, as the sorts had left them enough. Full shards were shown only in simulation. The tests were seen to fail with the fix switched off.
 
 **Cost.** Queries can hold a sixteenth of the heap more.
 
