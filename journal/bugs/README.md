@@ -7,43 +7,58 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
-| [Nothing bounds the catalog's bytes](catalog-has-no-bound.md) | `CatalogStateTest` | afd7f7c |
-| [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest` | 37d36e0 |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | dcfd46d |
 | [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 3e76119 |
+| [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | 1e36cc3 |
+| [A node that nobody can call counts as up](uncallable-node-counts-as-up.md) | `VoterFaultsTest` | 83f5568 |
 
 ## Partly fixed
 
 | bug | tests | commit |
 | --- | --- | --- |
 | [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js` | 6f3d3aa |
-| [A command waits without end on a connection that was dropped in silence](dropped-connection-hangs.md) | `ClientTest` | 736470b |
+| [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PlannerTest` | 0e3aa42 |
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
 | [A node that wakes from sleep answers from the previous version](kb5-stopped-clock-reads-old-version.md) | `RawTimeTest`, `StoppedClockTest` | 07cf372 |
 | [A leftover `--create` founds a second cluster, and `--recover` uses a number again](kb6-recover-and-leftover-create.md) | `OwnPastTest`, `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
-| [Batches within the stated limits are refused](large-batch-refused.md) | `BatchLimitsTest` | afd7f7c |
+| [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | 55a72a9 |
 | [Tests that were loosened after failing runs](loosened-tests.md) | `BuildTest` | af8c9c9 |
 | [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 5e6d25f |
-| [One change that is too large for the catalog gets the others in its build refused](one-load-refuses-its-batch.md) | `ChangeOrderTest` | afd7f7c |
 | [A founder that is rolled back to its time alone forks the catalog](rolled-back-founder.md) | `OwnPastTest`, `RegroupingTest` | 07cf372 |
+| [`INTERSECT` and `coalesce` escape the checks on comparisons](set-operation-compares-in-silence.md) | `RefusalTest`, `StandardMeaningTest` | 0e3aa42 |
+
+## Not reproduced
+
+| bug | tests | commit |
+| --- | --- | --- |
+| [Machines of 4 GiB vanished, perhaps for lack of memory](kb23-memory-outside-the-heap.md) | `e2e/memory.test.js` | 96532d0 |
+| [A few censuses pass their deadline after a killed leader, on cold nodes and past the peak](kb3-kb4-kb21-censuses-pass-their-deadline.md) | `ClusterSimulationTest` | 93a3b4e |
+| [Counts through the merge tree take hundreds of calls on crowded nodes](kl12-merged-counts-ask-again.md) | `ScatterPressureTest` | e45065b |
+| [Failover within a long listing of a deep cohort](kl6-failover-in-a-deep-listing.md) | `RepeatMemoryTest` | 8c8da47 |
 
 ## Fixed
 
 | bug | tests | commit |
 | --- | --- | --- |
+| [A column of `USING` is hidden by an alias, or cannot be read](alias-hides-using-column.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A track whose attributes only come in another order counts as a different one](attribute-order-changes-a-track.md) | `ExportTrackTest`, `RevisionTest` | b686ab7 |
 | [`backup` fails once the samples' records pass 32 MiB](backup-fails-past-32-mib.md) | `CopiesTest` | dcfd46d |
 | [Behind a load balancer the command line is told that its token is unknown](balancer-refuses-valid-token.md) | `CallersTest` | 736470b |
 | [A bedGraph of whole numbers, or row names, move columns](bed-layout-guesses.md) | `MisreadRegionsTest` | 5945cf6 |
+| [A BED's strands are dropped in silence](bed-strands-dropped.md) | `MisreadRegionsTest` | 7d8fb1c |
 | [After a restart, a query's id cancels another query](cancel-hits-another-query.md) | `CallersTest` | 736470b |
 | [A cancelled query is sent again to the next URL](cancelled-query-runs-again.md) | `HttpServiceTest` | 736470b |
+| [Nothing bounds the catalog's bytes](catalog-has-no-bound.md) | `CatalogStateTest` | ed0d95d |
 | [A change whose reply is lost is made again, over a later change](change-made-twice.md) | `ChangeOnceTest`, `OpenChangeTest` | 5e6d25f |
 | [`check` misses damage on the disk while the cache is sound](check-misses-damage-under-cache.md) | `FileStoreTest` | dcfd46d |
 | [`check` waits for a paused node without end](check-waits-for-a-paused-node.md) | `CopiesTest` | acc364f |
+| [A `CHR2` that names no other contig shrinks a structural variant to one base](chr2-drops-end.md) | `MisreadRegionsTest` | 406c8d5 |
 | [Clean-up deletes the only copy when the catalog is wrong](clean-up-trusts-a-wrong-catalog.md) | `CleanUpTest` | dcfd46d |
 | [A cloned node and its source evict each other](cloned-folder-evicts-its-source.md) | `OwnPastTest` | 84c322d |
 | [`FROM a, b RIGHT JOIN c` joins `a` and `b` first](comma-before-outer-join.md) | `StandardMeaningTest` | 7c53c4d |
+| [`USING` takes the first of two columns of its name](comma-before-using.md) | `StandardMeaningTest`, `RefusalTest` | 0e3aa42 |
+| [A `RIGHT`, `FULL` or `NATURAL` join after a comma hides a table from `UNNEST`](comma-hides-table-from-unnest.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Compiling a query of many windows fills the heap](compiling-ends-node.md) | `RefusalTest` | 37d36e0 |
 | [An answer stayed on the page after its token was revoked](console-answer-outlives-token.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [The census form lost its tracks, or changed the question](console-census-tracks-stale.md) | `e2e/console-tls.test.js` | 6f3d3aa |
@@ -57,27 +72,36 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A search for `male` found the female samples](console-search-merges-tags.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [NULL looked like empty text, and attributes showed their escapes](console-values-not-as-they-are.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [The console waited for a paused node with no word](console-waits-without-word.md) | `e2e/console-tls.test.js` | 6f3d3aa |
+| [The best hit of an exact search is refused as a test of `mismatches`](correlated-best-hit-refused.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A CSV row with an extra cell is misread](csv-row-with-extra-cell.md) | `MisreadTablesTest` | 5945cf6 |
 | [A cut `arrow` answer can read as whole](cut-arrow-looks-whole.md) | `OutputFormatTest` | 736470b |
 | [A node that is cut off says that a valid token is unknown](cut-off-node-refuses-new-token.md) | `CallersTest` | 736470b |
 | [A node whose disk has died stays a replica](dead-disk-still-counts-as-a-copy.md) | `DiskWatchTest` | dcfd46d |
+| [The upgrade from 0.1.0 never ends with the stated room, if the cohort turns deep](deep-migration-stuck-with-stated-room.md) | `MigrationCrashTest` | 86367bc |
+| [A degenerate motif is taken for a name, and other lists are misread](degenerate-motif-taken-for-name.md) | `MisreadTablesTest` | 7d8fb1c |
 | [A list of degenerate motifs runs on past its timeout](degenerate-motifs-outlive-timeout.md) | `GatewayTest` | e45065b |
 | [A batch with dense tracks ends two of three nodes](dense-track-load-ends-nodes.md) | `DenseTrackTest` | dcfd46d |
 | [A drain leaves one voter, and one lost disk takes back a version](drain-leaves-one-voter.md) | `VoterFaultsTest` | 84c322d |
 | [`drain` calls a node empty on the word of one that is cut off](drain-trusts-cut-off-node.md) | `DrainTest` | dcfd46d |
 | [Nodes that `drain` has called empty get the only copies of a load](drained-nodes-get-only-copies.md) | `CopiesTest` | dcfd46d |
 | [A prompt restart after a drain waits for the drained voter](drained-voter-blocks-restart.md) | `OwnPastTest` | 84c322d |
+| [A command waits without end on a connection that was dropped in silence](dropped-connection-hangs.md) | `ClientTest`, `ApiTest` | 2c62e23 |
 | [A node that restarts with an empty folder fails other nodes' counts in the merge tree](empty-node-fails-merged-counts.md) | `ScatterPressureTest` | e45065b |
 | [Commands exit with 2, "nothing changed", though their change was made](exit-2-though-made.md) | `ChangeOnceTest`, `LoaderTest`, `ChangeOrderTest` | 5e6d25f |
 | [`export` of an absent track looks like an empty one](export-absent-track-looks-empty.md) | `ExportTrackTest` | 736470b |
 | [`export --track` fails on a large track](export-track-too-large.md) | `ExportTrackTest` | 736470b |
+| [After a first start that failed, a founder waits for its seeds](failed-first-start-counts-as-a-founding.md) | `NodeCommandTest` | 83f5568 |
 | [A command whose result could not be written exits with 0](failed-output-exits-0.md) | `e2e/commands.test.js` | 736470b |
+| [A subquery with a cast scans once for each row of a `LIMIT`](failing-subquery-runs-for-each-row.md) | `PlannerTest` | 0e3aa42 |
+| [Nine fixes had no test](fixes-without-tests.md) | see the entry | 7694c9a |
+| [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | 23e5454 |
 | [A gene in several rows gets a promoter for each](gene-in-parts-gets-two-promoters.md) | `MisreadRegionsTest` | 5945cf6 |
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
 | [In `HAVING`, an alias hides a column in `FILTER` and as a key of `ROLLUP`](having-reads-alias-not-column.md) | `StandardMeaningTest` | 7c53c4d |
 | [VCF records without their header are read as BED](headerless-vcf-read-as-bed.md) | `MisreadRegionsTest` | 5945cf6 |
 | [Infinity and NaN give wrong answers, or 500](infinity-and-nan.md) | `StandardMeaningTest` | 7c53c4d |
 | [After a restart of all nodes, small queries stand for a minute](kb1-long-calls-starve.md) | `HeavyLaneTest` | e45065b |
+| [A burst of small loads fails on the number of files](kb10-burst-of-loads-fails.md) | `MappingsTest` | 7cec56e |
 | [A purge with nothing to rebuild keeps a withdrawn sample's template](kb11-purged-text-stays.md) | `PurgeTest` | dcfd46d |
 | [Loci that are kept to different samples are compared in silence](kb13-loci-kept-apart.md) | `RefusalTest` | c14e389 |
 | [A test of `mismatches` through a count is not refused](kb14-unbounded-mismatches.md) | `RefusalTest` | c14e389 |
@@ -88,7 +112,9 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`load --dry-run` passes batches that `load` refuses](kb22-dry-run-passes-refused-batch.md) | `BatchLimitsTest` | afd7f7c |
 | [Replicas that are only busy give `RANGES_UNAVAILABLE`](kb7-busy-ranges-named-lost.md) | `ScatterPressureTest` | e45065b |
 | [The only try of a change is told that nothing was changed](kl10-own-change-told-as-earlier.md) | `ChangeOrderTest` | 5e6d25f |
+| [A slow export of a fragmented genome holds up loads](kl8-slow-export-holds-up-loads.md) | `SlowExportTest` | c4f661a |
 | [A large alias file passes the dry run, and cannot be loaded](large-alias-file.md) | `BatchLimitsTest` | afd7f7c |
+| [Batches within the stated limits are refused](large-batch-refused.md) | `BatchLimitsTest`, `ManyUploadsTest` | 94071e9 |
 | [A catalog of over 128 MiB never serves again after a restart](large-catalog-never-restarts.md) | `VoterFaultsTest` | 07cf372 |
 | [A load of over 18,000 files gives up after a purge](large-load-not-sent-again.md) | `LoaderTest` | afd7f7c |
 | [A late load brings back a removed sample, if a pin shows an older one of its name](late-load-beside-pin.md) | `ChangeOrderTest` | 5e6d25f |
@@ -96,73 +122,102 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [One user's listings get every listing of other users refused](listing-flood-refuses-others.md) | `ShardLimitsTest` | e45065b |
 | [A load that adds no text is acknowledged while ranges have one copy](load-acknowledged-with-one-copy.md) | `CopiesTest` | dcfd46d |
 | [A load that starts during a restore keeps the old halo](load-during-restore-gets-wrong-halo.md) | `CopiesTest` | dcfd46d |
+| [Changes that leave a sample as it is refuse each other, and starve a load](loads-sharing-a-stored-sample-fail.md) | `ChangeOrderTest` | f8c3f33 |
 | [A deep cohort refuses the census of a repeat with 10 million hits a sample](local-seek-refuses-a-repeat.md) | `RepeatMemoryTest` | e45065b |
+| [One or two voters wait at a restart for nodes that are gone for good](lone-voter-never-restarts.md) | `OwnPastTest`, `CatalogStateTest` | 8c4174f |
+| [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
 | [A merge that spans a purge leaves a file after `purge` has exited with 0](merge-outlives-a-purge.md) | `SweeperTest` | 63a4356 |
 | [The upgrade never ends with the room that the manual asks for](migration-stuck-with-stated-room.md) | `MigrationCrashTest`, `ChoresTest` | dcfd46d |
 | [`min` or `max` of long text over many groups ends a node](min-max-text-ends-node.md) | `PlannerTest` | 7c53c4d |
+| [`check` and `status` accept a missing third copy](missing-third-copy-not-reported.md) | `ThirdCopyTest` | 0f4ea3b |
+| [A call ignores a parameter that it does not have, and does something else for good](misspelt-parameter-changes-data.md) | `CallersTest` | 7d8fb1c |
 | [A mistyped chrom keeps the shards busy long after its query has ended](mistyped-chrom-outlives-timeout.md) | `ShardLimitsTest` | e45065b |
 | [A motif list drops a row whose motif has a degenerate letter](motif-list-drops-degenerate-row.md) | `MisreadTablesTest` | 5945cf6 |
 | [A motif list's wrong column is searched](motif-list-wrong-column.md) | `MisreadTablesTest` | 5945cf6 |
 | [A frame that is added to a named window is dropped](named-window-loses-frame.md) | `StandardMeaningTest` | 7c53c4d |
 | [`NOT EXISTS` loses rows, and `DISTINCT` keeps some twice](not-exists-loses-rows.md) | `StandardMeaningTest` | 7c53c4d |
+| [A `WITH` table that is read twice is held with all its columns](numbered-with-now-too-large.md) | `PlannerTest` | 0e3aa42 |
 | [`OFFSET` over a subquery with `LIMIT` gives rows that the subquery does not have](offset-over-limit.md) | `StandardMeaningTest` | 7c53c4d |
 | [One exception ends the task that drives every timeout](one-failure-ends-all-timeouts.md) | `HttpServiceTest` | 27d2105 |
+| [One change that is too large for the catalog gets the others in its build refused](one-load-refuses-its-batch.md) | `ChangeOrderTest` | 94071e9 |
 | [One missing locale garbles SQL and tags](one-missing-locale-garbles-text.md) | `e2e/commands.test.js` | 736470b |
 | [One row with spaces changes how all BED rows are read](one-spaced-row-splits-bed-names.md) | `MisreadRegionsTest` | 5945cf6 |
+| [One user's sorts get other users' counts refused](one-users-sorts-refuse-others.md) | `MemoryBudgetTest`, `GroupTotalsTest` | 23e5454 |
 | [Ordinary files with one meaning are refused](ordinary-files-refused.md) | `MisreadRegionsTest`, `MisreadTablesTest` | 5945cf6 |
 | [Two `backup --update` runs that overlap ruin the folder](overlapping-backups-ruin-folder.md) | `BackupTest` | dcfd46d |
 | [A PAM on one search spreads to another that is joined to it by `sequence`](pam-spreads-over-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [Retags of different samples, sent at once, fail with no fault](parallel-retags-fail.md) | `ChangeOrderTest` | 5e6d25f |
 | [With a pinned version, a restart of all nodes can drop the log's last changes](pinned-version-drops-log.md) | `RegroupingTest` | abcf4b2 |
 | [Planning goes on past a query's timeout](planning-ignores-timeout.md) | `PlannerTest` | 7c53c4d |
+| [Queries that take long to plan keep others out](planning-starves-others.md) | `PlannerTest` | 0e3aa42 |
+| [`position(x IN ('ACGT'))` is one too high](position-in-parenthesised-text.md) | `StandardMeaningTest` | 0e3aa42 |
+| [Two rare files put a promoter in the wrong place](promoter-in-wrong-place.md) | `MisreadRegionsTest` | 406c8d5 |
 | [After the upgrade, `purge` keeps a track that was replaced under 0.1.0](purge-after-upgrade-keeps-replaced-track.md) | `PurgeTest` | dcfd46d |
 | [A purge that was made is reported as "cannot connect"](purge-made-but-reported-failed.md) | `ChangeOnceTest`, `LoaderTest` | 5e6d25f |
 | [A purge whose reply is lost runs again, and erases what came since](purge-made-twice.md) | `ChangeOnceTest` | 5e6d25f |
+| [A purge misses a copy of the catalog that a crash left half saved](purge-misses-half-saved-catalog.md) | `NodeFolderTest` | 41c9723 |
+| [A purge that starts again erases what was removed after it began](purge-starts-again-as-a-new-one.md) | `PurgeTest` | 41c9723 |
+| [`purge` exits with 0 while nodes still map the old files](purged-files-stay-mapped.md) | `MappingsTest`, `WarmFilesTest` | 7d8fb1c |
+| [`queries` lists only a part, in silence](queries-lists-a-part.md) | `OutageTest` | f4da6a0 |
 | [Quoted cells in a VCF, GTF or GFF3 lose ends and names](quoted-cells-in-gff-and-vcf.md) | `MisreadRegionsTest` | 5945cf6 |
 | [Several spellings give a wrong answer in silence](rare-wrong-answers.md) | `StandardMeaningTest`, `RefusalTest` | 7c53c4d |
 | [The stricter readers lost promoters, and refused files that 0.2.0 read](readers-refuse-or-misread-after-their-fixes.md) | `MisreadRegionsTest`, `MisreadTablesTest` | 08de6cc |
 | [The Python and R recipes change values, and skip the TLS check](recipes-change-values.md) | `e2e/clients.test.js` | 736470b |
 | [`--recover` drops a version that a surviving node serves](recover-ignores-surviving-nodes.md) | `OwnPastTest` | 84c322d |
+| [After a recovery, a cluster that was never loaded takes no backup](recovery-spoils-a-restore.md) | `CatalogStateTest` | b60d6e0 |
 | [A change is refused with 409, and is then made](refused-change-is-made.md) | `ChangeOrderTest` | 5e6d25f |
 | [Removals of other samples keep a load from committing](removals-starve-load.md) | `ChangeOrderTest` | 5e6d25f |
+| [`remove` of a new sample does not stop the stopped load that brings it](remove-does-not-stop-stopped-load.md) | `ChangeOrderTest` | 96b3ae7 |
 | [A voter that returns under another name is never replaced](renamed-voter-never-replaced.md) | `VoterFaultsTest` | 07cf372 |
 | [Censuses of a repeat end the node that takes them](repeat-censuses-end-a-node.md) | `GatewayTest`, `ScatterPressureTest`, `e2e/memory.test.js` | df2e29f |
 | [`string_agg` of one long value that a join repeats ends a node](repeated-text-ends-node.md) | `PlannerTest` | 7c53c4d |
 | [Of two genotype columns with one name, the first is loaded](repeated-vcf-column.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A node's restart fails a load, which blames the user's file](restart-fails-track-upload.md) | `LoaderTest` | 5e6d25f |
 | [`restore` exits with 2 though it took effect](restore-exits-2-though-made.md) | `ChangeOnceTest` | 5e6d25f |
+| [A restore fails if a node is drained or restarted while it runs](restore-fails-beside-drain.md) | `CopiesTest` | d062bad |
 | [A restore fails if one node takes no files](restore-stops-at-one-full-disk.md) | `CopiesTest` | acc364f |
 | [Retagging other samples keeps a purge from committing](retags-starve-purge.md) | `ChangeOrderTest`, `PurgeTest` | 5e6d25f |
 | [A request that is still being sent outlives `revoke`](revoked-token-starts-query.md) | `CallersTest` | 736470b |
 | [A running query keeps its first picture of the replicas](running-query-keeps-old-replicas.md) | `GatewayTest`, `NeedTest` | e45065b |
+| [A condition on the sample that could fail no longer narrows the scan](sample-condition-loses-pushdown.md) | `PlannerTest` | 0e3aa42 |
 | [A load gives up at its second lost connection](second-fault-ends-load.md) | `RetriesTest` | 5e6d25f |
 | [One listing of long `sequence_at` values ends a node](sequence-listing-ends-node.md) | `LongTextListingTest` | e45065b |
 | [The shell runs half a query when a comment ends in a semicolon](shell-runs-half-a-query.md) | `SqlShellTest` | 736470b |
+| [`since_index` covers a change that its client cannot see yet](since-index-covers-unseen-change.md) | `ChangeOnceTest` | 935de13 |
 | [A slow disk on the leader holds up every change](slow-disk-on-leader-stops-changes.md) | `SlowLeaderTest` | 07cf372 |
 | [Small breaks in the command line](small-command-line.md) | `ClientTest`, `FolderLockTest`, `ChangeOnceTest`, `e2e/commands.test.js` | 736470b |
 | [Small breaks in the HTTP API, the formats and the audit log](small-http-and-formats.md) | `OutputFormatTest`, `HttpServiceTest`, `CallersTest` | 736470b |
 | [Small breaks in `versions`, `restart`, `status --wait` and the upgrade](small-operator-commands.md) | `CatalogStateTest`, `e2e/commands.test.js` | e88a160 |
 | [A shared VCF with `type=` loses calls or is refused](split-shared-vcf-type.md) | `MisreadTablesTest`, `MisreadRegionsTest` | 5945cf6 |
+| [A node that waits for its cluster logs stack traces](start-logs-stack-traces.md) | `ChoresTest` | 83f5568 |
+| [`status` calls the cluster whole while a voter cannot vote](status-whole-beside-full-voter.md) | `VoterFaultsTest` | b60d6e0 |
 | [A stopped load is made after a later command, and undoes it](stopped-load-overrides-later-command.md) | `ChangeOrderTest`, `ChangeOnceTest` | 5e6d25f |
+| [`'same'` borrows the strand of another table](strand-borrowed-from-outer-table.md) | `RefusalTest` | 0e3aa42 |
+| [A subquery's conditions are taken to keep its outer row's loci apart](subquery-keeps-outer-loci-apart.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 0e3aa42 |
 | [SVLEN wins over END](svlen-overrides-end.md) | `MisreadRegionsTest` | 5945cf6 |
 | [Pairing tumours with their normals fails with "no sample NA"](tagged-spreads-over-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [Censuses of a tandem repeat in 9,000 samples end the shards that hold it](tandem-repeat-censuses-end-shards.md) | `e2e/memory.test.js` | 5964ca8 |
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
 | ["Which sample has the highest total score?" often finds no row](top-sum-finds-no-row.md) | `RowOrderTest` | 7c53c4d |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |
+| [`versions --unpin P --days 365` ends a version that the new rule retains](unpin-with-wider-rule-ends-version.md) | `CatalogStateTest` | 41c9723 |
 | [A leader that nobody can call stays leader](unreachable-leader-stops-changes.md) | `VoterFaultsTest` | 84c322d |
 | [A node that nobody can call holds the build turn](unreachable-node-holds-build-turn.md) | `BuildTurnsTest` | 7097395 |
 | [A file with an unreadable sector is never fetched again](unreadable-sector-never-repaired.md) | `FileStoreTest`, `ChoresTest` | dcfd46d |
 | [A file whose name could not be synced counts as a copy](unsynced-name-counts-as-durable.md) | `FileStoreTest` | dcfd46d |
 | [`up` on a node's folder overwrites the secret and the only token](up-overwrites-secret-and-token.md) | `e2e/commands.test.js` | e88a160 |
+| [`up --recover` gives up nodes that it has yet to start, or drops the flag](up-recover-loses-versions.md) | `LocalClusterTest` | b60d6e0 |
 | [`backup --update` replaces a 0.1.0 backup of another cluster](update-replaces-other-clusters-old-backup.md) | `BackupTest` | dcfd46d |
 | [The upgrade replays an old log by new rules, and then deletes the data](upgrade-replays-log-by-new-rules.md) | `ReleasedRulesTest` | 2cd6dd8 |
+| [In an upgraded cluster, a rolled-back founder is always taken for a fork](upgraded-founder-taken-for-a-fork.md) | `OwnPastTest` | 83f5568 |
+| [After the upgrade, `purge` leaves a purged name in a former voter's log](upgraded-purge-keeps-former-voters-log.md) | `CatalogStateTest` | 86367bc |
 | [Valid queries fail](valid-queries-fail.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 7c53c4d |
 | [`purge --verify` fails after the restore of a purged backup](verify-fails-after-restoring-a-purged-backup.md) | `SweeperTest` | 63a4356 |
 | [A voter that dies while it is admitted blocks every later admission](voter-killed-while-admitted-is-never-admitted.md) | `VoterFaultsTest` | 84c322d |
 | [The voters stay in the zone that started first](voters-in-one-zone.md) | `VoterFaultsTest` | 07cf372 |
 | [Listings whose clients wait end the gateway node](waiting-listings-exhaust-gateway-heap.md) | `ScatterPressureTest` | e45065b |
+| [A window's value cannot be sought in a list](window-in-list-cannot-be-planned.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Two readers of one `WITH` table see different rows](with-readers-see-different-rows.md) | `RowOrderTest` | 7c53c4d |
 | [One change through a node with a wrong date ends retained versions](wrong-date-ends-retained-versions.md) | `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
 | [Losing a zone that holds both relays fails queries in the others](zone-with-both-relays.md) | `RelaysTest` | 84c322d |

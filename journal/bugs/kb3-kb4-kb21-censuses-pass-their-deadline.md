@@ -1,6 +1,6 @@
 # A few censuses pass their deadline after a killed leader, on cold nodes and past the peak
 
-**State:** open, and not reproduced
+**State:** not reproduced
 
 **Test:** none that fails. `ClusterSimulationTest.overloadIsRefusedAndWhatIsAdmittedEndsSoon` now also holds every answer to the deadline, and passed before too.
 

@@ -1,6 +1,8 @@
 # Counts through the merge tree take hundreds of calls on crowded nodes
 
-**State:** probably fixed with [another bug](empty-node-fails-merged-counts.md)
+**State:** not reproduced
+
+It was probably fixed with [another bug](empty-node-fails-merged-counts.md).
 
 **Test:** `ScatterPressureTest.callThatCrawlsIsAskedOfAnotherReplicaAndThenCancelled`, for the likely cause
 

@@ -1,6 +1,6 @@
 # Failover within a long listing of a deep cohort
 
-**State:** no bug found
+**State:** not reproduced
 
 **Test:** `RepeatMemoryTest.listingGoesOnWithTheSamePartsWhereverItStopped`
 

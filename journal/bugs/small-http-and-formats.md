@@ -1,7 +1,7 @@
 # Small breaks in the HTTP API, the formats and the audit log
 
 **State:** fixed
-**Test:** `OutputFormatTest`, `HttpServiceTest.urlThatCannotBeReadGetsAnErrorInJson`, `HttpServiceTest.clientThatIsIdleAfterASlowRequestIsDropped`, `CallersTest.oneUsersFailuresDoNotPushOutAnothers`, `CallersTest.greetingWithAnUnknownTokenIsAudited`, `CallersTest.misspeltParameterOfAQueryIsRefused`
+**Test:** `OutputFormatTest`, `HttpServiceTest.urlThatCannotBeReadGetsAnErrorInJson`, `HttpServiceTest.clientThatIsIdleAfterASlowRequestIsDropped`, `CallersTest.oneUsersFailuresDoNotPushOutAnothers`, `CallersTest.greetingWithAnUnknownTokenIsAudited`, `CallersTest.misspeltParameterIsRefused`
 
 ## Who found it
 
