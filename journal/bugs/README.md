@@ -33,7 +33,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [Machines of 4 GiB vanished, perhaps for lack of memory](kb23-memory-outside-the-heap.md) | `e2e/memory.test.js` | 96532d0 |
-| [A few censuses pass their deadline after a killed leader, on cold nodes and past the peak](kb3-kb4-kb21-censuses-pass-their-deadline.md) | `ClusterSimulationTest` | 93a3b4e |
+| [A few censuses pass their deadline after a killed leader, on cold nodes and past the peak](kb3-kb4-kb21-censuses-pass-their-deadline.md) | `ClusterSimulationTest` | be99bd0 |
 | [Counts through the merge tree take hundreds of calls on crowded nodes](kl12-merged-counts-ask-again.md) | `ScatterPressureTest` | e45065b |
 | [Failover within a long listing of a deep cohort](kl6-failover-in-a-deep-listing.md) | `RepeatMemoryTest` | 8c8da47 |
 
