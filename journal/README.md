@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options tried and their numbers. Figures are those of the time; [the manual](../README.md#documentation) describes today's product.
 
-[bugs](bugs/README.md) has one entry for each bug: how it showed, its cause, the fix and the tries that failed.
+[bugs](bugs/README.md) has one entry for each bug: how it showed, its cause, the fix and the tries that failed. [cost-of-the-fixes](cost-of-the-fixes.md) times a census before and after them.
 
 ## The index
 

@@ -1,0 +1,29 @@
+# What the fixes of 0.3.0 cost a census
+
+The fixes charge a census's memory in bytes, check for its timeout in more loops, and share the heavy lane. To see what that costs, release 0.2.0 (`bdbe2ca`) and the new code ran in turn, three runs each, on a machine with 32 AMD EPYC cores that did nothing else. Each had three nodes and 200 synthetic genomes of 20 Mb:
+
+```sh
+seqshard bench --size 20M --rate 500 --warm-up 5 --seconds 15 --check 1
+seqshard bench costs --size 20M --all --seconds 4 --check 1 --only single/promoter,alu/promoter,alu/gene,satellite
+```
+
+| | 0.2.0 | `d75aaa6` | medians |
+| --- | --- | --- | --- |
+| wait at 500 a second, p50, ms | 1.43, 1.66, 1.48 | 1.56, 1.61, 1.61 | 1.09 |
+| the same, p99 | 9.81, 9.89, 9.16 | 9.80, 10.82, 10.26 | 1.05 |
+| CPU ms, a single motif in promoters | 4.39, 5.14, 2.98 | 4.38, 4.37, 4.75 | 1.00 |
+| a repeat in promoters | 5.21, 5.28, 3.61 | 4.57, 4.63, 5.05 | 0.89 |
+| a repeat in genes | 6.98, 12.38, 17.85 | 11.41, 11.56, 8.72 | 0.92 |
+| a satellite | 2.51, 8.66, 3.74 | 5.47, 5.59, 4.53 | 1.46 |
+| CPU seconds of the whole run | 244, 253, 253 | 251, 248, 252 | 0.99 |
+
+No count was wrong and no census failed. The runs of one build differ by more than the builds do, since the nodes are still compiling. So a cost of a tenth would not show here, and nothing was timed on a large cluster.
+
+An earlier comparison, with `a8e0080`, gave these CPU ms, again 0.2.0 first:
+
+| | 0.2.0 | `a8e0080` |
+| --- | --- | --- |
+| a single motif in promoters | 4.73, 3.85, 3.38 | 4.25, 2.99, 3.91 |
+| a repeat in promoters | 5.52, 5.12, 3.15 | 5.95, 2.61, 5.63 |
+| a repeat in genes | 14.84, 9.32, 8.22 | 14.47, 5.91, 7.65 |
+| a satellite | 8.83, 5.23, 3.01 | 6.92, 2.28, 3.35 |
