@@ -66,7 +66,7 @@ class ClientTest {
               exchange.sendResponseHeaders(200, 0);
               exchange
                   .getResponseBody()
-                  .write(Json.write(Map.of("index", index.incrementAndGet())));
+                  .write(Json.write(Map.of("newest_index", index.incrementAndGet())));
             }
           }
         });
@@ -126,7 +126,7 @@ class ClientTest {
     var tries = new CopyOnWriteArrayList<URI>();
     var questions = new AtomicInteger();
     node.createContext("/health", exchange -> reply(exchange, 200, "{}"));
-    node.createContext("/v1/versions", exchange -> reply(exchange, 200, "{\"index\": 1}"));
+    node.createContext("/v1/versions", exchange -> reply(exchange, 200, "{\"newest_index\": 1}"));
     node.createContext(
         "/v1/calls",
         exchange ->
