@@ -179,7 +179,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A restore fails if one node takes no files](restore-stops-at-one-full-disk.md) | `CopiesTest` | acc364f |
 | [Retagging other samples keeps a purge from committing](retags-starve-purge.md) | `ChangeOrderTest`, `PurgeTest` | 5e6d25f |
 | [A request that is still being sent outlives `revoke`](revoked-token-starts-query.md) | `CallersTest` | 736470b |
-| [A running query keeps its first picture of the replicas](running-query-keeps-old-replicas.md) | `GatewayTest`, `NeedTest` | e45065b |
+| [A running query keeps its first picture of the replicas](running-query-keeps-old-replicas.md) | `GatewayTest`, `NeedTest`, `DrainTest` | e45065b |
 | [A condition on the sample that could fail no longer narrows the scan](sample-condition-loses-pushdown.md) | `PlannerTest` | 0e3aa42 |
 | [A load gives up at its second lost connection](second-fault-ends-load.md) | `RetriesTest` | 5e6d25f |
 | [One listing of long `sequence_at` values ends a node](sequence-listing-ends-node.md) | `LongTextListingTest` | e45065b |

@@ -3,7 +3,7 @@
 **State:** fixed
 **Test:** `PlannerTest.subQueryThatCanFailRunsOnceForRowsOfALimit`
 
-**Found by.** The fixer, comparing the plans of some 440 queries with those of 0.2.0 on a real node.
+**Found by.** The model that mended the planner, comparing the plans of some 440 queries with those of 0.2.0 on a real node.
 
 **How it showed.** `(SELECT max(score::int) FROM regions r WHERE r.sample = m.sample)` over the rows of a `LIMIT` ran for each row. 0.2.0 ran it once.
 

@@ -3,7 +3,7 @@
 **State:** fixed
 **Test:** `PlannerTest.onlyLongPlanningTakesAHeavyTurn`, `PlannerTest.plannersGiveWayToOtherQueries`, `PlannerTest.timeoutThatThePlannerHidesIsStillReported`
 
-**Found by.** The fixer, on a real node of two cores, trying what `planning-ignores-timeout.md` had left.
+**Found by.** The model that mended the planner, on a real node of two cores, trying what `planning-ignores-timeout.md` had left.
 
 **How it showed.** While one user sent 24 queries with a `CASE` of 600 ranges, another's census waited 10 s and got 429. The slow queries got "cannot be planned" at their timeout.
 

@@ -3,7 +3,7 @@
 **State:** fixed
 **Test:** `StandardMeaningTest.harmlessQueryIsNotRefused`, `PostgresAgreesTest.generatedQueriesAgree`
 
-**Found by.** An independent model-run tester of the fixes saw a generated query refused. That query was lost, and the fixer found this one by comparing with 0.2.0 on a real node.
+**Found by.** An independent model-run tester of the fixes saw a generated query refused. That query was lost, and the model that mended the planner found this one by comparing with 0.2.0 on a real node.
 
 **How it showed.** A join of `g` and `p` by `near` was refused as "never meet" if a subquery had `b.sample = g.sample AND b.sample <> p.sample`.
 

@@ -75,7 +75,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           if (skipped.add(file.getName())) {
             copy.read(
                 file,
-                range.getReplicasList(),
+                catalog.current().holdersOf(range),
                 chunk -> {
                   try {
                     channel.write(chunk);

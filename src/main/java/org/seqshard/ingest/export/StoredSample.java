@@ -133,7 +133,7 @@ public final class StoredSample {
     PartsRequest request = PartsRequest.newBuilder().setStored(stored).build();
     List<String> failures = new ArrayList<>();
     for (String node :
-        range.getReplicasList().stream()
+        catalog.current().holdersOf(range).stream()
             .sorted(Comparator.comparing(n -> !catalog.isUp(n)))
             .toList()) {
       try {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.KeptFiles;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.net.Timing;
 import org.seqshard.cluster.replica.Placement;
@@ -21,12 +22,12 @@ import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.NodeRecord;
 
 /** The cluster's nodes and ranges. */
-public record ClusterRoutes(Catalog catalog, Activities activities) {
+public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles keptFiles) {
   /**
    * How far a node's drain had come at an index of the catalog.
    *
    * @param empty it has no range and no vote, and gets no range again
-   * @param oldestIndexInUse work that began before this index no longer reads from the node
+   * @param oldestIndexInUse work that began before this index no longer needs the node
    */
   public record Drain(String node, boolean empty, long index, long oldestIndexInUse) {}
 
@@ -118,7 +119,9 @@ public record ClusterRoutes(Catalog catalog, Activities activities) {
     boolean left = !state.nodes().containsKey(node);
     boolean empty = left || (state.drainedNodes().contains(node) && !state.voters().contains(node));
     long oldest = left || !catalog.isUp(node) ? state.index() : catalog.oldestIndexInUse();
-    return new Drain(node, empty, state.index(), oldest);
+    // A build may also have left its work on the node.
+    boolean needless = keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild();
+    return new Drain(node, empty, state.index(), needless ? state.index() : oldest);
   }
 
   private static Optional<String> find(String nameOrUrl, Map<String, NodeRecord> nodes) {

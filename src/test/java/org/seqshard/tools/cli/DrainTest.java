@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
 import org.seqshard.server.TestCluster;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.synth.Cohort;
@@ -20,8 +22,11 @@ class DrainTest {
   @Test
   void drainWaitsForWorkThatMayStillReadFromTheNode() throws IOException {
     try (var cluster = new TestCluster(folder, 3)) {
-      cluster.load(new Cohort(CohortSpec.related(1, 10_000)).samples(0, 1));
+      cluster.load(new Cohort(CohortSpec.related(1, 10_000)).samples(0, 2));
       try (var _ = cluster.node(0).catalog().hold()) {
+        // This replaces every file, so no new replica has those of the held state.
+        cluster.client().commit(new Change(null, false, List.of(Cohort.name(1))));
+        cluster.client().administer(Call.post("/v1/purge").with("wait", 0), Object.class);
         assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 0));
         cluster.await(
             status ->
@@ -31,6 +36,15 @@ class DrainTest {
       }
 
       assertEquals(ExitCode.OK, drain(cluster, 120));
+    }
+  }
+
+  @Test
+  void drainDoesNotWaitForWorkIfNoFileHasBeenReplaced() throws IOException {
+    try (var cluster = new TestCluster(folder, 3)) {
+      try (var _ = cluster.node(0).catalog().hold()) {
+        assertEquals(ExitCode.OK, drain(cluster, 60));
+      }
     }
   }
 
