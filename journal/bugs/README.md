@@ -198,6 +198,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [SVLEN wins over END](svlen-overrides-end.md) | `MisreadRegionsTest` | 5945cf6 |
 | [Pairing tumours with their normals fails with "no sample NA"](tagged-spreads-over-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [Censuses of a tandem repeat in 9,000 samples end the shards that hold it](tandem-repeat-censuses-end-shards.md) | `e2e/memory.test.js` | 5964ca8 |
+| [On two cores the catalog's tests use up the direct memory](tests-use-up-direct-memory-on-two-cores.md) | `OwnPastTest`, `VoterFaultsTest`, `RandomFaultsTest` |  |
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
 | ["Which sample has the highest total score?" often finds no row](top-sum-finds-no-row.md) | `RowOrderTest` | 7c53c4d |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |

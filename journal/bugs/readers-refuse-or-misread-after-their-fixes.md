@@ -34,3 +34,5 @@ Each fix was written from the file that showed its bug, and took in more than th
 Thirteen of the new cases failed without the fix. The tester's script was lost with its machine, so the cases were written again from its report.
 
 A second such tester then lost a promoter where one gene's `Name` was also the shared ID, or the first row had none. The fix had compared the region's name, which falls back to the ID. It now compares the names that the rows give, and a gene remembers the first.
+
+One check of that tester's script still fails, on purpose. It wants a promoter of its own for a row that has the shared ID and no `Name`. GFF3 says that such a row is part of the same feature, so it joins the first named gene.
