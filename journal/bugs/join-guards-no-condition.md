@@ -18,3 +18,5 @@
 **Cost.** A join holds a few more empty columns for each such condition.
 
 **Left.** `countGuardsACondition` is expected to fail: a count in `HAVING` guards nothing. Nor is there a guard for a join's key, a condition on two tables, the optional side of an outer join, a subquery under `CASE` or the flanks of `sequence_at`. Each gives an error, never a wrong answer, and `CASE` or `try_cast` guards a plain cast or division anywhere.
+
+An independent model-run tester of the fixes found two more that nothing guards, as in 0.2.0: a condition on `sample` alone, and one beside `UNNEST`.

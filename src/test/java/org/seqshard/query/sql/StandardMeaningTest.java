@@ -1,5 +1,6 @@
 package org.seqshard.query.sql;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.shape.Shape;
+import org.seqshard.tools.reference.Reference;
 
 /**
  * Queries whose meaning in SQL is not the one that Calcite gives them. See {@link KnownAnswersTest}
@@ -60,6 +62,17 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(
         "SELECT chrom_start FROM regions GROUP BY chrom_start HAVING count(*) = 1 AND 10 / chrom_start > 1",
         "1");
+  }
+
+  @Test
+  @ExpectedToFail
+  void usingFollowsAJoinThatMakesTheSamplesEqual() {
+    String start = "SELECT count(*) FROM regions a JOIN regions b USING (locus) JOIN samples s ";
+    var reference = new Reference(new TinyCohort(1).samples());
+
+    assertEquals(
+        Answers.lines(Answers.UNPUSHED, start + "ON s.sample = b.sample", reference),
+        Answers.lines(Answers.UNPUSHED, start + "USING (sample)", reference));
   }
 
   @Test
