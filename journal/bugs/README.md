@@ -7,14 +7,14 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
-| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | see the entry |  |
+| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | see the entry | e2ccb45 |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | dcfd46d |
 | [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 3e76119 |
 | [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | 1e36cc3 |
-| [`--recover` uses a version's number again if a log is damaged in the middle](recover-with-damaged-log-reuses-version.md) | see the entry |  |
+| [`--recover` uses a version's number again if a log is damaged in the middle](recover-with-damaged-log-reuses-version.md) | see the entry | e2ccb45 |
 | [A node that nobody can call counts as up](uncallable-node-counts-as-up.md) | `VoterFaultsTest` | 83f5568 |
-| [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest` |  |
+| [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest` | e2ccb45 |
 
 ## Partly fixed
 
@@ -102,7 +102,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
 | [In `HAVING`, an alias hides a column in `FILTER` and as a key of `ROLLUP`](having-reads-alias-not-column.md) | `StandardMeaningTest` | 7c53c4d |
 | [VCF records without their header are read as BED](headerless-vcf-read-as-bed.md) | `MisreadRegionsTest` | 5945cf6 |
-| [A division by zero is reported as an overflow](hot-division-blames-overflow.md) | see the entry |  |
+| [A division by zero is reported as an overflow](hot-division-blames-overflow.md) | see the entry | e2ccb45 |
 | [Infinity and NaN give wrong answers, or 500](infinity-and-nan.md) | `StandardMeaningTest` | 7c53c4d |
 | [After a restart of all nodes, small queries stand for a minute](kb1-long-calls-starve.md) | `HeavyLaneTest` | e45065b |
 | [A burst of small loads fails on the number of files](kb10-burst-of-loads-fails.md) | `MappingsTest` | 7cec56e |
@@ -205,6 +205,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [On two cores the catalog's tests use up the direct memory](tests-use-up-direct-memory-on-two-cores.md) | `OwnPastTest`, `VoterFaultsTest`, `RandomFaultsTest` | 73f11ff |
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
 | ["Which sample has the highest total score?" often finds no row](top-sum-finds-no-row.md) | `RowOrderTest` | 7c53c4d |
+| [The first voter and a node with `--recover` regroup in turn for ever](two-nodes-regroup-in-turn.md) | `OwnPastTest` |  |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |
 | [`versions --unpin P --days 365` ends a version that the new rule retains](unpin-with-wider-rule-ends-version.md) | `CatalogStateTest` | 41c9723 |
 | [A leader that nobody can call stays leader](unreachable-leader-stops-changes.md) | `VoterFaultsTest` | 84c322d |

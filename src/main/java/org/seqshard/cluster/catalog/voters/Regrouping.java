@@ -115,7 +115,8 @@ public final class Regrouping {
     long seated = standings.values().stream().filter(Standing::getSeated).count();
     boolean unseated = seated <= voters.size() / 2;
     boolean hopeless = unseated || (stuck && withoutLost) || isSeatedButStuck();
-    if (hopeless && (withoutLost || voters.getFirst().equals(name))) {
+    // Two nodes that both regroup at once would keep freezing each other's groups.
+    if (hopeless && ((stuck && withoutLost) || voters.getFirst().equals(name))) {
       long seen = standings.values().stream().mapToLong(Standing::getGeneration).max().orElse(0);
       Optional<Testimony> testimony =
           witnesses.ask(known, withoutLost).map(heard -> withoutDeparted(heard, known));
