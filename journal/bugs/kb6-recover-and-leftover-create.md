@@ -12,7 +12,7 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 **Fix of `--recover`.** Unless the voters that still have their folders meet every majority, the samples go on as a new version, 1,000,000 higher. Retention counts versions and not numbers, so the leap ends none. The existing test of a recovery from one voter of three now expects the leap.
 
-**A try that failed.** At first only voters with a log counted. The fault harness then broke `ONE_VERSION_A_CHANGE` (seed 7, three nodes): it recovered with two of three voters, one of which had been wiped and had joined again seconds before. That one most likely had no log yet. A voter whose folder is the one that the catalog lists now counts too. A damaged log in such a folder, together with a lost voter, can therefore still use a number twice.
+**A try that failed.** At first only voters with a log counted. The fault harness then broke `ONE_VERSION_A_CHANGE` (seed 7, three nodes): it recovered with two of three voters, one of which had been wiped and had joined again seconds before. That one most likely had no log yet. A voter whose folder is the one that the catalog lists now counts too. A [damaged log](recover-with-damaged-log-reuses-version.md) does not.
 
 **Script.** It exited with 1 before, with 0 of 3 checks held, and with 0 after.
 

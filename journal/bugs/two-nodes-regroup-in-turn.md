@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `OwnPastTest.versionThatOnlyEmptiedVotersKnewIsNotMadeAgain`, which met it by chance
+**Test:** `RecoveryTurnsTest.nodeWithTheFlagGivesTheFirstVoterItsTime`; `OwnPastTest.versionThatOnlyEmptiedVotersKnewIsNotMadeAgain`, which met it by chance
 
 The developers found it when that test timed out in one of four runs of CI. The log said "The catalog resumes" every second, and no leader was ever elected.
 
@@ -10,4 +10,4 @@ The developers found it when that test timed out in one of four runs of CI. The 
 
 **Fix.** A node that is not the first voter acts on `--recover` only once nothing has happened for 6 s. Each try starts that wait anew, which leaves time for an election.
 
-**What is missing.** No test forces the two into step, so the fix was not seen to make a failing run pass.
+The first test does not force the two into step. It holds the first voter up and asks that the other waits, and fails with the condition taken out. A first try waited for a voter that the held-up one could never admit.

@@ -92,8 +92,9 @@ final class Discovery implements Witnesses {
   }
 
   /** From now on the state is no longer just what a disk said. */
-  void noteJoined() {
+  synchronized void noteJoined() {
     joined = true;
+    claimRecovery(false);
   }
 
   /** A founder that no longer votes hears from nobody else, and may believe itself alone. */
@@ -154,8 +155,18 @@ final class Discovery implements Witnesses {
             .map(Introduction::getNode)
             .collect(toSet());
     Set<String> silent = Set.copyOf(Sets.difference(nodes, met.keySet()));
+    Set<String> recovering =
+        members.stream()
+            .filter(Introduction::getRecovering)
+            .map(Introduction::getNode)
+            .collect(toSet());
     return Optional.of(
-        new Testimony(Set.copyOf(Sets.intersection(needed, silent)), silent, voters));
+        new Testimony(Set.copyOf(Sets.intersection(needed, silent)), silent, voters, recovering));
+  }
+
+  @Override
+  public synchronized void claimRecovery(boolean claimed) {
+    gate.setRecovering(claimed && !joined);
   }
 
   private static boolean votes(Introduction node, CatalogState state) {

@@ -34,6 +34,7 @@ final class Gate implements ServerInterceptor {
   private final Clock clock;
   private volatile Introduction rival = NOBODY;
   private final Set<Long> unrelatedClusters = ConcurrentHashMap.newKeySet();
+  private volatile boolean recovering;
   private volatile long calledNanos;
   private volatile long outgrownAloneSince;
 
@@ -46,11 +47,17 @@ final class Gate implements ServerInterceptor {
 
   /** A node with a rival claims nothing, so that the rival lets it fetch its state. */
   Introduction self() {
+    // Read first, so that whoever finds a recovery over also finds the state that it made.
+    boolean claimed = recovering;
     return history
         .known()
         .filter(_ -> rival().isEmpty())
-        .map(this::selfIn)
+        .map(state -> selfIn(state).toBuilder().setRecovering(claimed).build())
         .orElseGet(() -> name().build());
+  }
+
+  void setRecovering(boolean claimed) {
+    recovering = claimed;
   }
 
   private Introduction selfIn(CatalogState state) {

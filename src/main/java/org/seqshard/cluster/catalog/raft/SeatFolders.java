@@ -11,15 +11,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Rules;
@@ -64,12 +59,16 @@ public final class SeatFolders {
       Map<Path, Remains> logs = Maps.toMap(earlier, folder -> withoutState(read(folder)));
       Path best = Collections.max(earlier, Comparator.comparing(logs::get, MORE_COMPLETE));
       earlier.stream()
-          .filter(folder -> !folder.equals(best) && !logs.getOrDefault(folder, NONE).getLacksLog())
+          .filter(folder -> !folder.equals(best) && !isUnread(logs.getOrDefault(folder, NONE)))
           .forEach(SeatFolders::delete);
     }
     hasEarlier = true;
     newest = Files.createTempDirectory(Files.createDirectories(root), generation + "-");
     return newest;
+  }
+
+  private static boolean isUnread(Remains log) {
+    return log.getLacksLog() && !log.hasLedger();
   }
 
   private static Remains withoutState(Remains log) {
@@ -146,24 +145,16 @@ public final class SeatFolders {
 
   /** Damage makes a log shorter or absent, as a rollback would. A failure to read it does not. */
   private static Remains read(Path folder) {
+    Remains.Builder log;
     try {
-      return replay(folder, CorruptionPolicy.EXCEPTION);
-    } catch (IOException | UncheckedIOException _) {
-      // Ratis throws alike for damage, for the torn end that a crash leaves, and for a failed read.
-      boolean unreadable = !canRead(folder);
-      try {
-        if (!unreadable) {
-          return replay(folder, CorruptionPolicy.WARN_AND_RETURN);
-        }
-      } catch (IOException | UncheckedIOException e) {
-        LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
-      }
-      return Remains.newBuilder()
-          .setGeneration(generation(folder))
-          .setLacksLog(true)
-          .setUnreadable(unreadable)
-          .build();
+      log = replay(folder);
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
+      log = Remains.newBuilder().setGeneration(generation(folder)).setLacksLog(true);
     }
+    return log.getLacksLog() && !canRead(folder)
+        ? log.clearLedger().setUnreadable(true).build()
+        : log.build();
   }
 
   private static boolean canRead(Path folder) {
@@ -177,28 +168,15 @@ public final class SeatFolders {
     }
   }
 
-  private static Remains replay(Path folder, CorruptionPolicy policy) throws IOException {
+  private static Remains.Builder replay(Path folder) throws IOException {
     Optional<Path> snapshot =
         snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
     if (snapshot.isEmpty()) {
-      return NONE;
+      return Remains.newBuilder();
     }
     var replay = new Replay(snapshot.get());
-    readLog(folder, policy, replay::accept);
-    return replay.remains().setGeneration(generation(folder)).build();
-  }
-
-  private static void readLog(Path folder, CorruptionPolicy policy, Consumer<LogEntryProto> reader)
-      throws IOException {
-    for (LogSegmentPath segment : segments(folder)) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          RatisSettings.ENTRY_LIMIT,
-          policy,
-          null,
-          reader);
-    }
+    boolean whole = LogSegments.read(files(folder), replay::accept);
+    return replay.remains().setGeneration(generation(folder)).setLacksLog(!whole || replay.hasGap);
   }
 
   /** Whether any snapshot or log may have a record of a sample from before this version. */
@@ -210,14 +188,14 @@ public final class SeatFolders {
           versions.add(
               CheckedFile.read(snapshot, LedgerImage.parser()).getCatalog().getHead().getVersion());
         }
-        readLog(
-            folder,
-            CorruptionPolicy.EXCEPTION,
-            entry -> versionBuiltOn(entry).ifPresent(versions::add));
+        if (!LogSegments.read(files(folder), e -> versionBuiltOn(e).ifPresent(versions::add))) {
+          // Damage hides what follows it, until that is erased too.
+          return true;
+        }
       }
       return versions.stream().anyMatch(found -> found < version);
     } catch (IOException | UncheckedIOException _) {
-      // Ratis has just deleted a file, or damage hides what follows it until that is erased too.
+      // Ratis has just deleted a file.
       return true;
     }
   }
@@ -241,6 +219,7 @@ public final class SeatFolders {
   private static final class Replay {
     private final Ledger ledger;
     private TermIndex last;
+    private boolean hasGap;
 
     Replay(Path snapshot) throws IOException {
       LedgerImage image = CheckedFile.read(snapshot, LedgerImage.parser());
@@ -250,7 +229,11 @@ public final class SeatFolders {
 
     /** Entries of an older term can be left over from before a snapshot was installed. */
     void accept(LogEntryProto entry) {
-      if (entry.getIndex() == last.getIndex() + 1 && entry.getTerm() >= last.getTerm()) {
+      if (entry.getTerm() < last.getTerm()) {
+        return;
+      }
+      hasGap |= entry.getIndex() > last.getIndex() + 1;
+      if (entry.getIndex() == last.getIndex() + 1) {
         last = TermIndex.valueOf(entry);
         if (entry.hasStateMachineLogEntry()) {
           ledger.apply(LedgerMachine.command(entry));
@@ -273,14 +256,6 @@ public final class SeatFolders {
   private static List<Path> snapshots(Path folder) throws IOException {
     var isSnapshot = SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate();
     return files(folder).stream().filter(p -> isSnapshot.test(p.getFileName().toString())).toList();
-  }
-
-  private static List<LogSegmentPath> segments(Path folder) throws IOException {
-    return files(folder).stream()
-        .map(LogSegmentPath::matchLogSegment)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-        .toList();
   }
 
   /** Deeper down are only the parts of a snapshot that was still arriving. */

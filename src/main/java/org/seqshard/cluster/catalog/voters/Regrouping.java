@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog.voters;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ public final class Regrouping {
   private final Peers peers;
   private final Witnesses witnesses;
   private final Supplier<Optional<CatalogState>> firstLog;
+  private final RecoveryTurn turn;
   private long hopefulNanos = System.nanoTime();
   private long regroupedNanos = hopefulNanos;
   private int doublings;
@@ -71,6 +73,7 @@ public final class Regrouping {
     this.voter = voter;
     this.peers = peers;
     this.witnesses = witnesses;
+    this.turn = new RecoveryTurn(name, witnesses::claimRecovery);
     this.firstLog = Suppliers.memoize(() -> voter.logged().map(Regrouping::withoutData));
   }
 
@@ -123,6 +126,9 @@ public final class Regrouping {
       if (testimony.isEmpty() || (!(stuck && withoutLost) && mustAwait(testimony.get()))) {
         return;
       }
+      if (withoutLost && !turn.take(testimony.get().recovering())) {
+        return;
+      }
       regroup(known, Math.max(seen + 1, System.currentTimeMillis()), testimony.get(), withoutLost);
       hopefulNanos = System.nanoTime();
       regroupedNanos = hopefulNanos;
@@ -153,7 +159,7 @@ public final class Regrouping {
     Set<String> silent = new TreeSet<>(testimony.awaited());
     silent.removeIf(known::hasLetGo);
     silent.removeIf(node -> firstLog.get().filter(log -> log.hasLetGo(node)).isPresent());
-    return new Testimony(silent, testimony.silent(), testimony.voters());
+    return new Testimony(silent, testimony.silent(), testimony.voters(), testimony.recovering());
   }
 
   private boolean mustAwait(Testimony testimony) {
@@ -187,7 +193,10 @@ public final class Regrouping {
     do {
       frozen.putAll(Poll.of(peers, next, patience, (stub, reply) -> stub.freeze(group, reply)));
       asked.addAll(next);
-      if (!frozen.containsKey(name) || (!withoutLost && frozen.size() < asked.size())) {
+      // One that answers and refuses may have a leader by now, so it is never given up.
+      Set<String> needed = withoutLost ? testimony.voters() : asked;
+      if (!frozen.containsKey(name) || !frozen.keySet().containsAll(needed)) {
+        reportUnfrozen(Sets.difference(needed, frozen.keySet()), withoutLost);
         return;
       }
       best = best(frozen.values());
@@ -328,6 +337,16 @@ public final class Regrouping {
           "This node hears no catalog leader and cannot reach voters {}. Start them, even with"
               + " empty folders. Only if they are gone for good, start one node with --recover.",
           missing);
+    }
+  }
+
+  private void reportUnfrozen(Set<String> running, boolean withoutLost) {
+    if (withoutLost && !running.isEmpty() && !running.equals(awaited)) {
+      awaited = Set.copyOf(running);
+      LOG.warn(
+          "The voters {} are running, but have not handed over their logs. If that lasts, see"
+              + " their own logs, or stop them to recover without them.",
+          running);
     }
   }
 

@@ -32,14 +32,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.cluster.catalog.raft.CheckedFile;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.RpcServer;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.tools.cli.local.Ports;
+import org.seqshard.wire.CatalogImage;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
@@ -96,6 +99,16 @@ final class Nodes implements AutoCloseable {
 
   Path folder(int node) {
     return root.resolve("node-" + node);
+  }
+
+  /** The state that its next start would find. */
+  Optional<CatalogState> saved(int node) {
+    try {
+      var image = CheckedFile.read(folder(node).resolve("state"), CatalogImage.parser());
+      return Optional.of(CatalogState.of(image));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   ClusterCatalog at(int node) {
@@ -194,13 +207,17 @@ final class Nodes implements AutoCloseable {
 
   /** The node answers every call but those for changes, which fail at once or hang. */
   void spoilFetchesFrom(int node, boolean hang) {
+    spoilCallsTo(node, CatalogPeerGrpc.getChangesMethod(), hang);
+  }
+
+  void spoilCallsTo(int node, MethodDescriptor<?, ?> spoilt, boolean hang) {
     fetchFaults.put(
         node,
         new ClientInterceptor() {
           @Override
           public <Q, R> ClientCall<Q, R> interceptCall(
               MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
-            if (!method.equals(CatalogPeerGrpc.getChangesMethod())) {
+            if (!method.equals(spoilt)) {
               return next.newCall(method, options);
             }
             var limited = hang ? options : options.withDeadlineAfter(Duration.ZERO);

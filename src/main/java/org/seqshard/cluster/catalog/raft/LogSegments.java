@@ -1,0 +1,64 @@
+package org.seqshard.cluster.catalog.raft;
+
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+
+/** Reads Ratis's log segments without a server. */
+final class LogSegments {
+  private LogSegments() {}
+
+  /**
+   * Gives the reader the entries of those files that are segments, each up to its first damage.
+   *
+   * @return whether there was none. The torn end that a crash leaves looks like damage too.
+   */
+  static boolean read(List<Path> files, Consumer<LogEntryProto> reader) throws IOException {
+    List<LogSegmentPath> segments =
+        files.stream()
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+            .toList();
+    boolean whole = true;
+    for (LogSegmentPath segment : segments) {
+      var end = new AtomicLong();
+      LogSegment.readSegmentFile(
+          segment.getPath().toFile(),
+          segment.getStartEnd(),
+          RatisSettings.ENTRY_LIMIT,
+          CorruptionPolicy.WARN_AND_RETURN,
+          null,
+          reader.andThen(entry -> end.addAndGet(storedBytes(entry))));
+      whole &= isBlankFrom(segment.getPath(), SegmentedRaftLogFormat.getHeaderLength() + end.get());
+    }
+    return whole;
+  }
+
+  /** Its length, itself and a checksum. */
+  private static int storedBytes(LogEntryProto entry) {
+    int size = entry.getSerializedSize();
+    return CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
+  }
+
+  /** Ratis alone would not tell: it takes a length that points past the file for the log's end. */
+  private static boolean isBlankFrom(Path segment, long offset) throws IOException {
+    try (InputStream in = Files.newInputStream(segment)) {
+      in.skipNBytes(Math.min(offset, Files.size(segment)));
+      byte[] rest = in.readAllBytes();
+      return SegmentedRaftLogFormat.isTerminator(rest, 0, rest.length);
+    }
+  }
+}
