@@ -1,8 +1,8 @@
 # A lost reply to `token add --replace` locks the only admin out
 
-**State:** partly fixed
+**State:** fixed
 
-**Test:** `ChangeOnceTest.adminWhoseReplyIsLostAsTheirOwnTokenIsReplacedHasTheNewOne`; expected to fail: `ChangeOnceTest.onlyAdminWhoLosesTheReplyToAPlainCallThatReplacesTheirTokenKeepsOne`
+**Test:** `ChangeOnceTest.adminWhoseReplyIsLostAsTheirOwnTokenIsReplacedHasTheNewOne`, `onlyAdminWhoLosesTheReplyToAPlainCallThatReplacesTheirTokenKeepsOne`
 
 Found by an independent model-run tester of the clients. The old token was dead and nobody had seen the new one. `token add` and `token revoke` exited 2 though they had taken effect.
 
@@ -12,4 +12,8 @@ Found by an independent model-run tester of the clients. The old token was dead 
 
 **Script.** Exit 1 before, 0 after.
 
-**Left.** A program that replaces the only admin's token by the released form of the call, with no `change_id`, still depends on that one reply. Refusing the call would break such programs. Keeping the old token alive until the new one is used would break the promise that a replacement ends it, just when a leaked token is being replaced. Neither was built.
+**The plain call.** A program that replaces its own token by the released form of the call, with no `change_id`, has nothing but the old token once the reply is lost. Refusing the call would break such programs. Taking the old token for a repeat would let in whoever stole it, just when it is being replaced. So for some time this was left open, with the argument that there was no third way. There is one: before it makes the change, the node adds the new token to `spare-tokens` in its folder.
+
+The second test had asked that the old token still works, and failed. It now asks that the spare works and the old one does not.
+
+**Cost.** That one kind of token lies on a node's disk, readable by its owner only, as the first admin's does. Whoever can read it can read the cluster's secret too. The program itself is still shut out until an operator fetches the token.

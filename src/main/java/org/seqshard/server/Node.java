@@ -144,7 +144,7 @@ public final class Node implements Closeable {
             activities));
 
     var meters = NodeMeters.of(catalog, admission, folder);
-    var users = new UserRoutes(catalog);
+    var users = new UserRoutes(catalog, folder.resolve("spare-tokens"));
     var changes = new ChangeCalls(catalog);
     var greeter = users.greeter(addresses.url());
     List<Route> routes =

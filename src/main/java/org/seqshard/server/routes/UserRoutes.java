@@ -1,9 +1,13 @@
 package org.seqshard.server.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -15,8 +19,10 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.Tokens;
+import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
+import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Greeting;
 import org.seqshard.common.api.NewToken;
@@ -29,8 +35,12 @@ import org.seqshard.server.http.Route;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.UserRecord;
 
-/** Users and their tokens. */
-public record UserRoutes(Catalog catalog) {
+/**
+ * Users and their tokens.
+ *
+ * @param spareTokens the file for tokens whose loss with a reply could leave no admin
+ */
+public record UserRoutes(Catalog catalog, Path spareTokens) {
   public record User(String name, String role, String created) {}
 
   /** The only time that a token is shown; the cluster keeps its hash. */
@@ -121,8 +131,20 @@ public record UserRoutes(Catalog catalog) {
             .setTokenHash(
                 hash(token == null ? Json.readRequest(body, NewToken.class) : NewToken.of(token)))
             .build();
-    new ChangeCalls(catalog).submit(exchange, body, () -> put(user, exchange.flag("replace")));
+    boolean replace = exchange.flag("replace");
+    if (token != null && replace && name.equals(exchange.caller().name())) {
+      keepSpare(token);
+    }
+    new ChangeCalls(catalog).submit(exchange, body, () -> put(user, replace));
     exchange.sendJson(token == null ? Map.of() : new Granted(token));
+  }
+
+  /** Adds a line, since a call that is then refused must not displace the token in force. */
+  private void keepSpare(String token) throws IOException {
+    try (OutputStream out = OwnerOnly.append(spareTokens)) {
+      out.write((token + "\n").getBytes(UTF_8));
+    }
+    Disk.syncWithParents(spareTokens);
   }
 
   private static ByteString hash(NewToken token) {

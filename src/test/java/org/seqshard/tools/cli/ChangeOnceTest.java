@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.LateChanges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.InParallel;
@@ -216,7 +216,6 @@ class ChangeOnceTest {
   }
 
   @Test
-  @ExpectedToFail("Without a change_id the new token is only in the reply")
   void onlyAdminWhoLosesTheReplyToAPlainCallThatReplacesTheirTokenKeepsOne() throws IOException {
     try (var lone = new TestCluster(folder.resolve("lone"), 1);
         var proxy = new LossyProxy(lone.url(0), Loss.REPLY, () -> {});
@@ -224,7 +223,15 @@ class ChangeOnceTest {
       Call replace = Call.post("/v1/users?name=admin&role=admin&replace=true");
       assertThrows(SeqshardException.class, () -> client.send(replace));
 
-      assertEquals(0, lone.status().version());
+      Path spares = lone.folder(0).resolve("spare-tokens");
+      try (var renewed = new Client(List.of(lone.url(0)), Files.readAllLines(spares).getLast())) {
+        assertEquals(0, renewed.versions().versions().getLast().version());
+        renewed.send(Call.post("/v1/users?name=other&role=admin&replace=true")).close();
+      }
+      assertEquals(1, Files.readAllLines(spares).size());
+      assertEquals(
+          "rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(spares)));
+      assertThrows(SeqshardException.class, lone::status);
     }
   }
 
