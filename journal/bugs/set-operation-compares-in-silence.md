@@ -1,7 +1,7 @@
 # `INTERSECT` and `coalesce` escape the checks on comparisons
 
-**State:** partly fixed
-**Test:** `RefusalTest.mistakeIsExplained`, `StandardMeaningTest.mixedValuesOfASubQueryAreNotSorted`
+**State:** fixed
+**Test:** `RefusalTest.mistakeIsExplained`, `StandardMeaningTest.mixedValuesAreNotSorted`, `StandardMeaningTest.mixedValuesAreListedAndCast`
 
 **Found by.** An independent model-run tester of the clients, on a real node.
 
@@ -13,4 +13,8 @@
 
 **Result.** The tester's script exited with 1 before the fix and with 0 after it. Six cases fail without the fix.
 
-**Left.** A mixed value that comes from a subquery or a `UNION`, or that orders a window, is still text and sorts so. Refusing every mix would end listings such as `coalesce(score, 'NA')`, which are right.
+**Second fix.** The first saw only a `CASE` that stood right in `min`, `max` or `ORDER BY`. `MixedValues` now follows a value through subqueries, `WITH`, `UNION`, `USING` and windows, to the cast that Calcite added. It refuses every use of its order: also a window's, that of `string_agg`, `greatest`, `least`, `<` and `BETWEEN`. A cast ends the trail, so `::text` asks for the order of text. 23 cases failed without it. Its first version missed the column that `*` makes of `USING`, and `VALUES` under `UNION`.
+
+**Tried and dropped.** Refusing every mix, as PostgreSQL does, would end listings such as `coalesce(score, 'NA')`, which are right. Sorting by value cannot mend `coalesce(attributes['age'], 0)`, whose numbers are text already.
+
+**Cost.** `SELECT bases … UNION SELECT 'all' ORDER BY 1` is refused, also where all its numbers have the same length and 0.2.0 sorted them rightly.

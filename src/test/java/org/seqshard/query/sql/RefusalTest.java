@@ -135,6 +135,11 @@ class RefusalTest {
           SELECT 1 FROM (VALUES ('ACGT', 'NGG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND pam = 'NGG' => or the PAM of another
           SELECT sample FROM matches WHERE motif = 'ACGT' GROUP BY sample HAVING count(DISTINCT mismatches) > 1 => beside the motif
           SELECT 1 FROM samples a CROSS JOIN samples b JOIN regions USING (sample) => Several tables on one side
+          SELECT 1 FROM regions a JOIN regions b ON inside(a.locus, b.locus) OR a.name = b.name JOIN samples s USING (sample) => Several tables on one side
+          SELECT 1 FROM regions a JOIN regions b ON distance(a.locus, 'gene') = distance(b.locus, 'gene') JOIN samples s USING (sample) => Several tables on one side
+          SELECT 1 FROM regions a JOIN regions b ON coalesce(distance(a.locus, b.locus), 0) < 9 JOIN samples s USING (sample) => Several tables on one side
+          SELECT 1 FROM regions a JOIN regions b ON overlap_length(a.locus, b.locus) >= 0 JOIN samples s USING (sample) => Several tables on one side
+          SELECT 1 FROM regions a JOIN regions b ON a.name = b.name JOIN samples s USING (sample) WHERE a.sample = s.sample => Several tables on one side
           SELECT 1 FROM samples a JOIN samples b ON a.sample < b.sample JOIN regions USING (sample) => Several tables on one side
           SELECT 1 FROM samples s, UNNEST(s.tags) t(tag) NATURAL JOIN regions => A table before the comma
           SELECT 1 FROM regions r WHERE EXISTS (SELECT 1 FROM (SELECT locus FROM regions) WHERE inside(r.locus, locus, 'same')) => beside one named strand

@@ -2,10 +2,12 @@ package org.seqshard.query.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.SeqshardException;
@@ -64,24 +66,95 @@ class StandardMeaningTest {
         "1");
   }
 
-  @Test
-  @ExpectedToFail
-  void usingFollowsAJoinThatMakesTheSamplesEqual() {
-    String start = "SELECT count(*) FROM regions a JOIN regions b USING (locus) JOIN samples s ";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN regions b USING (locus) %s",
+        "JOIN regions b ON distance(a.locus, b.locus) < 100 %s",
+        "JOIN regions b ON distance(b.locus, a.locus) BETWEEN 5 AND 100 %s",
+        "JOIN regions b ON 100 > distance(a.locus, b.locus) + 1 %s",
+        "JOIN regions b ON distance(a.locus, b.locus) IN (0, 1) %s",
+        "JOIN regions b ON overlap_length(a.locus, b.locus) > 0 %s",
+        "JOIN regions b ON inside(a.locus, b.locus) OR inside(b.locus, a.locus) %s",
+        "JOIN regions b ON b.locus = nearest(a.locus, 'gene') %s",
+        "JOIN regions b ON (a.sample, a.name) = (b.sample, b.name) %s",
+        "JOIN regions b ON a.sample IS NOT DISTINCT FROM b.sample AND a.name = b.name %s",
+        "JOIN regions b ON a.name = b.name %s WHERE a.sample = b.sample",
+        "CROSS JOIN regions b %s WHERE near(a.locus, b.locus, 5)"
+      })
+  void usingFollowsAJoinThatMakesTheSamplesEqual(String joins) {
+    String query = "SELECT count(*), sum(s.version) FROM regions a " + joins;
     var reference = new Reference(new TinyCohort(1).samples());
 
     assertEquals(
-        Answers.lines(Answers.UNPUSHED, start + "ON s.sample = b.sample", reference),
-        Answers.lines(Answers.UNPUSHED, start + "USING (sample)", reference));
+        Answers.lines(
+            Answers.UNPUSHED, query.formatted("JOIN samples s ON s.sample = b.sample"), reference),
+        Answers.lines(
+            Answers.UNPUSHED, query.formatted("JOIN samples s USING (sample)"), reference));
   }
 
-  @Test
-  @ExpectedToFail
-  void mixedValuesOfASubQueryAreNotSorted() {
-    String query = "SELECT max(a) FROM (SELECT coalesce(attributes['age'], 0) AS a FROM samples)";
+  /** In t, a is text that was made of a number in some rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT max(a) FROM (SELECT coalesce(attributes['age'], 0) AS a FROM samples)",
+        "SELECT * FROM t ORDER BY a",
+        "SELECT a AS b FROM (SELECT * FROM t) u(s, a) ORDER BY 1 DESC",
+        "SELECT DISTINCT a FROM t ORDER BY a",
+        "SELECT a, count(*) FROM t GROUP BY a ORDER BY a",
+        "SELECT rank() OVER (ORDER BY a) FROM t",
+        "SELECT rank() OVER w FROM t WINDOW w AS (ORDER BY a DESC)",
+        "SELECT rank() OVER (ORDER BY coalesce(attributes['age'], 0)) FROM samples",
+        "SELECT min(a) OVER () FROM t",
+        "SELECT string_agg(sample, ',' ORDER BY a) FROM t",
+        "SELECT greatest(a, '5') FROM t",
+        "SELECT 1 FROM t x, t y WHERE x.a < y.a",
+        "SELECT 1 FROM t WHERE a >= ALL (SELECT a FROM t)",
+        "SELECT max(nullif(a, '')) FROM t",
+        "SELECT lag(a) OVER (ORDER BY sample) AS b FROM t ORDER BY b",
+        "SELECT (SELECT a FROM t WHERE t.sample = s.sample) AS b FROM samples s ORDER BY b",
+        "SELECT (SELECT sample FROM samples ORDER BY t.a LIMIT 1) FROM t",
+        "SELECT max(b) FROM t, LATERAL (SELECT a AS b) l",
+        "SELECT * FROM t JOIN t u USING (a) ORDER BY a",
+        "SELECT a FROM t UNION SELECT sample FROM samples ORDER BY 1",
+        "SELECT bases FROM samples UNION ALL SELECT 'all' ORDER BY 1",
+        "SELECT max(x) FROM (SELECT 'NA' AS x UNION SELECT * FROM (VALUES 9, 10))",
+        "SELECT max(x) FROM (SELECT 9 AS x UNION SELECT 10 UNION SELECT 'NA')",
+        "SELECT max(x) FROM (SELECT 'NA' AS x UNION VALUES 9, 10)",
+        "SELECT 1 FROM samples ORDER BY coalesce(attributes['age'], 0)"
+      })
+  void mixedValuesAreNotSorted(String query) {
+    Shape shape =
+        Shape.of(
+            "WITH t AS (SELECT sample, coalesce(attributes['age'], 0) AS a FROM samples) " + query);
 
-    assertThrows(
-        SeqshardException.class, () -> Answers.PUSHED.plan(Shape.of(query), new Cancellation()));
+    String refusal =
+        assertThrows(SeqshardException.class, () -> Answers.PUSHED.plan(shape, new Cancellation()))
+            .getMessage();
+
+    assertTrue(refusal.contains("would sort as text"), refusal);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT a FROM t ORDER BY name LIMIT 1 => 10
+          SELECT max(a::text), max(try_cast(a AS int)), max(a || 'x') FROM t => NA 30 NAx
+          SELECT a FROM t WHERE a <> 'NA' ORDER BY a::int LIMIT 1 => 9
+          SELECT DISTINCT count(*) OVER (PARTITION BY a) FROM t => 1
+          SELECT (SELECT a FROM t WHERE name = 'g2'), count(DISTINCT a) FROM t => 9 4
+          SELECT max(name) FROM (SELECT * FROM t UNION SELECT 'all', 4) => g3
+          SELECT bases::text FROM samples UNION ALL SELECT 'all' ORDER BY 1 LIMIT 1 => 10
+          SELECT bases FROM samples UNION ALL SELECT 2.5 UNION SELECT NULL ORDER BY 1 LIMIT 1 => 2.5
+          """)
+  void mixedValuesAreListedAndCast(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(
+        "WITH t AS (SELECT name, CASE WHEN score > 0 THEN chrom_end ELSE 'NA' END AS a FROM regions) "
+            + query,
+        rows);
   }
 
   /** In v, x is '5' for sample A and 'NA' for B. */

@@ -71,6 +71,7 @@ public final class Frontend {
       SqlNode plain =
           Desugar.of(Trees.copy(Precedence.mended(parsed, allUsing)), shape.form().holes());
       SqlNode query = validator.validate(OuterTotals.moved(plain));
+      MixedValues.check(validator, query);
       var converter = new Converter(validator, tables, cluster);
       RelRoot root = converter.convertQuery(query, false, true);
       return new Statement(explain, root.project(), converter.selects(), headings(root, query));

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -77,50 +78,28 @@ final class SharedColumns extends SqlShuttle {
   }
 
   /** Whether a side of the join has several columns of the name, which may differ. */
-  static boolean isAmbiguous(Validator validator, SqlJoin join, String name) {
+  static boolean isAmbiguous(
+      Validator validator, SqlJoin join, String name, @Nullable SqlNode where) {
     var columns = new SharedColumns(validator, join, _ -> false);
     var column = new SqlIdentifier(name, join.getParserPosition());
-    return columns.mayDiffer(column, join.getLeft()) || columns.mayDiffer(column, join.getRight());
+    return columns.mayDiffer(column, join.getLeft(), where)
+        || columns.mayDiffer(column, join.getRight(), where);
   }
 
-  private boolean mayDiffer(SqlIdentifier name, SqlNode tables) {
+  private boolean mayDiffer(SqlIdentifier name, SqlNode tables, @Nullable SqlNode where) {
     if (!(tables instanceof SqlJoin join) || meanings(name, join).size() < 2) {
       return false;
     }
     boolean twoSides =
         !meanings(name, join.getLeft()).isEmpty() && !meanings(name, join.getRight()).isEmpty();
+    var equal = new EqualColumns(join, name.getSimple());
     boolean tied =
         shares(join, name)
-            || (!join.getJoinType().generatesNullsOnLeft()
-                && ties(join.getCondition(), name.getSimple()));
+            || (!join.getJoinType().generatesNullsOnLeft() && equal.followFrom(join.getCondition()))
+            || (join.getJoinType() != JoinType.COMMA && equal.followFrom(where));
     return (twoSides && !tied)
-        || mayDiffer(name, join.getLeft())
-        || mayDiffer(name, join.getRight());
-  }
-
-  /** Whether the condition equates the column of two tables, as a locus does for two columns. */
-  private static boolean ties(@Nullable SqlNode condition, String column) {
-    if (!(condition instanceof SqlCall call)) {
-      return false;
-    }
-    if (call.getKind() == SqlKind.AND) {
-      return call.getOperandList().stream().anyMatch(part -> ties(part, column));
-    }
-    boolean equality = call.getKind() == SqlKind.EQUALS;
-    return (equality && readsTwo(call.getOperandList().stream(), column))
-        || ((equality || LocusCall.isPredicate(Operators.resolve(call.getOperator())))
-            && Set.of("sample", "chrom").contains(column)
-            && readsTwo(Trees.own(call), "locus"));
-  }
-
-  private static boolean readsTwo(Stream<SqlNode> parts, String column) {
-    return parts
-            .filter(
-                part -> part instanceof SqlIdentifier name && name.names.getLast().equals(column))
-            .map(String::valueOf)
-            .distinct()
-            .count()
-        == 2;
+        || mayDiffer(name, join.getLeft(), where)
+        || mayDiffer(name, join.getRight(), where);
   }
 
   private static boolean shares(SqlJoin join, SqlIdentifier name) {

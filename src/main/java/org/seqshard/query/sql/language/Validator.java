@@ -1,6 +1,8 @@
 package org.seqshard.query.sql.language;
 
 import com.google.common.collect.Sets;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,8 +90,8 @@ final class Validator extends SqlValidatorImpl {
           SqlKind.NULLS_LAST,
           SqlKind.SCALAR_QUERY);
 
-  /** Where a CASE or a coalesce has made text of numbers. */
-  private final Set<SqlParserPos> mixedValues = new HashSet<>();
+  /** Those being validated, the innermost first. */
+  private final Deque<SqlSelect> selects = new ArrayDeque<>();
 
   private boolean metAmbiguousUsing;
 
@@ -112,8 +114,6 @@ final class Validator extends SqlValidatorImpl {
               Set.of(SqlKind.GREATEST_PG, SqlKind.LEAST_PG, SqlKind.GREATEST, SqlKind.LEAST))
           || call.getOperator() instanceof SqlQuantifyOperator) {
         checkComparable(scope, call);
-      } else if (call instanceof SqlCase choice) {
-        noteIfMixed(scope, choice);
       } else if (call.isA(ARITHMETIC)
           || call.isA(SPREADS)
           || Set.of(Functions.MOD, Functions.REMAINDER).contains(call.getOperator())) {
@@ -124,9 +124,6 @@ final class Validator extends SqlValidatorImpl {
       }
     }
     RelDataType type = super.deriveType(scope, expression);
-    if (expression instanceof SqlCall call && call.isA(Set.of(SqlKind.MIN, SqlKind.MAX))) {
-      checkSortable(call.operand(0));
-    }
     if (expression instanceof SqlCall call && LocusCall.relatesLoci(call.getOperator())) {
       checkStrands(scope, call);
     }
@@ -153,7 +150,9 @@ final class Validator extends SqlValidatorImpl {
     Pams.resolve(this, select);
     OuterColumns.wrap(this, select);
     checkOwnAggregates(select);
+    selects.push(select);
     super.validateSelect(select, target);
+    selects.pop();
     if (select.getGroup() != null) {
       select.getGroup().forEach(Validator::checkRollup);
     }
@@ -259,9 +258,6 @@ final class Validator extends SqlValidatorImpl {
       if (!select.isDistinct() || !isSelected(select, spared)) {
         super.validateOrderList(select);
       }
-      if (!mixedValues.isEmpty()) {
-        checkSortable(expandOrderExpr(select, withoutDirection(spared)));
-      }
       keys.addAll(Objects.requireNonNull(select.getOrderList()));
     }
     select.setOrderBy(keys);
@@ -364,7 +360,7 @@ final class Validator extends SqlValidatorImpl {
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
     super.validateJoin(join, scope);
     for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
-      if (SharedColumns.isAmbiguous(this, join, name)) {
+      if (SharedColumns.isAmbiguous(this, join, name, selects.element().getWhere())) {
         metAmbiguousUsing = true;
         throw new Mistake(
             join,
@@ -414,29 +410,6 @@ final class Validator extends SqlValidatorImpl {
               .toList());
     }
     super.validateNamespace(namespace, target);
-  }
-
-  private void noteIfMixed(SqlValidatorScope scope, SqlCase choice) {
-    List<String> kinds =
-        Stream.concat(choice.getThenOperands().stream(), Stream.ofNullable(choice.getElseOperand()))
-            .filter(value -> !SqlUtil.isNullLiteral(value, false))
-            .map(value -> kind(deriveType(scope, value)))
-            .toList();
-    if (kinds.containsAll(List.of("text", "a number"))) {
-      mixedValues.add(place(choice));
-    }
-  }
-
-  /** A copy for ORDER BY has another position of its own, but not its parts. */
-  private static SqlParserPos place(SqlCase choice) {
-    return choice.getThenOperands().getFirst().getParserPosition();
-  }
-
-  private void checkSortable(SqlNode value) {
-    if (value instanceof SqlCase choice && mixedValues.contains(place(choice))) {
-      throw new Mistake(
-          value, "This mixes text with a number, so it would sort as text. CAST one of them.");
-    }
   }
 
   /** A bare {@code strand} might be found in another table than the locus beside it. */
