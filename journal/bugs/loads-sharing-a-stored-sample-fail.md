@@ -16,4 +16,4 @@ Found by an independent model-run tester of the fixes. Of six loads whose sheets
 
 **Left.** Changes that really alter one sample still make each other start again, as in 0.2.0.
 
-**A checker that had to follow.** An independent tester's checker, run with two new seeds after this fix, reported 370 wrong answers. All came after two removals at once that shared a sample. The second used to be refused as late. It is now made, and removes its other samples, while the checker took a removal of an absent sample to change nothing at all. With that one rule changed by us, the same records broke no promise: 31 faults, 780 changes and 19,430 answers. Its purges were refused for a parameter that had been renamed, so those runs had none.
+**A checker that had to follow.** An independent tester's checker, run with two new seeds after this fix, reported 370 wrong answers. All came after two removals at once that shared a sample. The second used to be refused as late. It is now made, and removes its other samples, while the checker took a removal of an absent sample to change nothing at all. With that one rule changed by us, the same records broke no promise: 31 faults, 780 changes and 19,430 answers. Its purges were refused for a parameter that had been renamed, so those runs had none. A later independent tester looked at that rule, and found that [`since` had become too weak](since-passes-over-changed-sample.md).

@@ -10,7 +10,7 @@ An independent model-run tester of the fixes saw it as a lead. All five voters o
 
 **Fix.** A node shows a claim in its introduction before it asks the others, and goes on only if none of them shows one. The first by name keeps its claim and the others withdraw theirs (`RecoveryTurn`). The claim stands until the node has joined, and by then its state is ahead, which makes the others follow it.
 
-**The same mistake elsewhere.** A recovery gave up any voter that it could not freeze, even one that had just answered. A voter refuses to be frozen when it has a leader, so voters that came back at the wrong moment would have run on beside the recovered catalog. Every voter that answers must now be frozen. This was found by reading.
+**The same mistake elsewhere.** A recovery gave up any voter that it could not freeze, even one that had just answered. A voter refuses to be frozen when it has a leader, so voters that came back at the wrong moment would have run on beside the recovered catalog. Every voter that answers must now be frozen. This was found by reading, and within the same minutes an independent model-run tester of the fixes showed it on real nodes, where a silent seed made the asking slow.
 
 Both tests failed before: the first never got all three nodes to join, and in the second the recovery went on alone.
 

@@ -528,7 +528,7 @@ components:
 
   parameters:
     File: { name: file, in: query, schema: { type: string }, description: The file's name for errors and for telling its format }
-    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before the first try. The change is refused with UNAVAILABLE if what it concerns has changed since, so a request that a paused node reads late undoes nothing. Without it, the call is dropped if its client has hung up, and adding a revoked user again is refused with CONFLICT." }
+    SinceIndex: { name: since_index, in: query, schema: { type: integer }, description: "The index in GET /v1/versions just before the first try. The change is refused with UNAVAILABLE if what it would alter has changed since, so a request that a paused node reads late undoes nothing. Without it, the call is dropped if its client has hung up, and adding a revoked user again is refused with CONFLICT." }
     ChangeId: { name: change_id, in: query, schema: { type: string }, description: "A random text, new for each change, which needs since_index. However often the same request is sent, the change is made once and each try gets its outcome." }
     Count: { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 10000 }, description: The newest this many. Unchanged if only days is given. }
     Days: { name: days, in: query, schema: { type: integer, minimum: 0, maximum: 36500, default: 0 }, description: Also each that was the newest within this many days }

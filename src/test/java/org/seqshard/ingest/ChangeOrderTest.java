@@ -95,6 +95,41 @@ class ChangeOrderTest {
   }
 
   @Test
+  void versionGuardsTheSamplesThatAChangeLeavesAsTheyAre() {
+    var paired = new Change.Sample(Cohort.name(0), null, List.of("paired"), null, null);
+    var partner = new Change.Sample(Cohort.name(1), null, List.of("partner"), null, null);
+    var both = new Change(List.of(paired, partner), false, null);
+    edit(paired);
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(both, 1));
+    assertEquals(
+        new Outcome(2, false), cluster.commit(new Change(List.of(paired), false, null), 1));
+    assertEquals(new Outcome(3, true), cluster.commit(both, 2));
+  }
+
+  @Test
+  void versionGuardsThemUntilTheCommit() {
+    Change load = cluster.upload(COHORT.samples(1, 3));
+    var note = new Change.Sample(Cohort.name(1), null, null, Map.of("taken", "yes"), null);
+    onceDuringBuild(() -> edit(note));
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(load, 1));
+
+    assertFalse(isStored(2));
+  }
+
+  @Test
+  void repeatedRemovalNamesItsVersionThoughAPinShowsAnOlderRecord() {
+    keep(1);
+    var pin = PinVersion.newBuilder().setName("paper").setVersion(1);
+    cluster.catalog.submit(Command.newBuilder().setPinVersion(pin)).orThrow();
+    note("one", 1);
+
+    assertEquals(new Outcome(3, true), remove(0));
+    assertEquals(new Outcome(3, false), remove(0));
+  }
+
+  @Test
   void loadThatRepeatsASampleCommitsThoughThatIsRepeatedMeanwhile() {
     Change load = cluster.upload(COHORT.samples(1, 3));
     Change repeat = cluster.upload(COHORT.samples(1, 2));

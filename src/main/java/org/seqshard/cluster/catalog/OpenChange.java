@@ -2,6 +2,7 @@ package org.seqshard.cluster.catalog;
 
 import static org.seqshard.common.api.Outcome.VOID;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -101,9 +102,21 @@ public final class OpenChange {
     var told = ticket.toBuilder().clearNames().clearEffects().setEffectsVersion(state.version());
     effects.forEach((name, effect) -> told.addNames(SampleMarks.hash(name)).addEffects(effect));
     ticket = told.build();
-    if (SampleMarks.isLate(state.head(), ticket)) {
+    if (SampleMarks.isLate(state.head(), ticket) || restsOnAlteredSamples(effects, state)) {
       throw new Late(LateChanges.SAMPLES_REFUSAL);
     }
+  }
+
+  /** From now on it alters nothing once any of its samples was altered after this version. */
+  public synchronized void dependOn(long version) {
+    ticket = ticket.toBuilder().setSeenVersion(version).build();
+  }
+
+  private boolean restsOnAlteredSamples(Map<String, SampleEffect> effects, CatalogState state) {
+    Set<String> left = Maps.filterValues(effects, effect -> !SampleMarks.alters(effect)).keySet();
+    return ticket.hasSeenVersion()
+        && left.size() < effects.size()
+        && SampleMarks.lastVersion(state, Set.copyOf(left)) > ticket.getSeenVersion();
   }
 
   /** Notes that another node was given the change, and may make it whatever happens here. */

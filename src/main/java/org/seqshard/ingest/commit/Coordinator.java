@@ -64,6 +64,7 @@ public final class Coordinator {
    * samples. The ticket covers all that comes after this look.
    */
   public Outcome runIfUnchangedSince(Optional<Long> version) {
+    version.ifPresent(open::dependOn);
     return runAfter(() -> requireUnchangedSince(version));
   }
 

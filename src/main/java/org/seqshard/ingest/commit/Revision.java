@@ -63,6 +63,8 @@ final class Revision {
       }
     }
     change.remove().forEach(this::remove);
+    // The last record that is retained need not be the one that the removal ended.
+    madeIn = Math.max(madeIn, SampleMarks.lastVersion(state, Set.copyOf(change.remove())));
   }
 
   /** The version that made it so, if the change finds nothing to do. */
@@ -257,14 +259,8 @@ final class Revision {
 
   /** A name that no retained version knows is taken for a typing error, not for a repeat. */
   private void remove(String name) {
-    long removedIn =
-        state.samples().stream()
-            .filter(record -> record.getName().equals(name))
-            .mapToLong(SampleRecord::getUntilVersion)
-            .max()
-            .orElse(0);
-    if (removedIn > 0 && stored.find(name).isEmpty()) {
-      madeIn = Math.max(madeIn, removedIn);
+    if (stored.find(name).isEmpty()
+        && state.samples().stream().anyMatch(record -> record.getName().equals(name))) {
       effects.put(name, SampleEffect.CONFIRMS_ALL);
     } else {
       effects.put(name, SampleEffect.UNDOES_ALL);
