@@ -14,4 +14,4 @@ An independent model-run tester of the core dropped calls to the leader's peer p
 
 **Script.** The finder's runs exited with 1; it was not run again before the fix. After it, one run exited with 0.
 
-**Left.** The node still counts as up, since that rests on its own calls, so its ranges are not copied elsewhere.
+That the node still counted as up was [another bug](uncallable-node-counts-as-up.md).

@@ -14,6 +14,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.Ranges;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.transfer.NodeCalls;
@@ -121,6 +122,17 @@ public final class BuildTurns {
     return new SeqshardException(ErrorCode.OVERLOADED, "Too many changes are waiting. Try again.");
   }
 
+  /** Nothing could be fetched from a node that counts as lost, and its builds would be ended. */
+  public void requireInReach() {
+    String self = catalog.self().getNode();
+    if (catalog.current().nodes().containsKey(self)
+        && catalog.downFor(self).compareTo(Timing.LOST) >= 0) {
+      throw new Tries.Final(
+          ErrorCode.UNAVAILABLE,
+          "Other nodes cannot call " + self + ". Open its peer port, or use another node.");
+    }
+  }
+
   /** Waits for as long as other builds run. */
   public Turn take() {
     return takeIf(() -> true).orElseThrow();
@@ -172,6 +184,7 @@ public final class BuildTurns {
       try (var hold = catalog.hold()) {
         state = hold.state();
       }
+      requireInReach();
       Optional<BuildRecord> running = state.build();
       boolean free =
           running

@@ -62,10 +62,13 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     }
   }
 
+  /** A client turns to the others only if it finds its own node among them. */
   private void urls(Exchange exchange) throws IOException {
+    String self = catalog.self().getNode();
     exchange.sendJson(
         catalog.current().nodes().values().stream()
-            .filter(node -> catalog.isUp(node.getName()) && !node.getDraining())
+            .filter(node -> node.getName().equals(self) || catalog.isUp(node.getName()))
+            .filter(node -> !node.getDraining())
             .map(NodeRecord::getHttpUrl)
             .toList());
   }

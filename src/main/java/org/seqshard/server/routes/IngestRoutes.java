@@ -122,7 +122,8 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
     }
   }
 
-  private static InputStream upload(Exchange exchange) {
+  private InputStream upload(Exchange exchange) {
+    loads.turns().requireInReach();
     return new ProxyInputStream(exchange.bodyStream(LARGEST_UPLOAD_BYTES)) {
       @Override
       protected void afterRead(int bytes) {

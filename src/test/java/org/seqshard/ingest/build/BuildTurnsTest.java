@@ -1,6 +1,7 @@
 package org.seqshard.ingest.build;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -44,6 +45,18 @@ class BuildTurnsTest {
               });
 
       assertEquals(2, failed);
+    }
+  }
+
+  @Test
+  void nodeThatCountsAsLostTakesNoTurn(@TempDir Path folder) {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      LoadCluster.Node node = cluster.nodes.getFirst();
+      cluster.catalog.setDownFor(node.name, Duration.ofMinutes(1));
+
+      assertEquals(
+          ErrorCode.UNAVAILABLE,
+          assertThrows(SeqshardException.class, node.loads.turns()::take).code());
     }
   }
 }

@@ -47,9 +47,11 @@ final class Attendance {
     for (NodeRecord node : state.nodes().values()) {
       boots.add(node.getBoot());
       Sightings.Last last = sightings.last(node.getBoot(), now);
-      if (now - last.nanos() > downAfterNanos) {
+      boolean heard = now - last.nanos() <= downAfterNanos;
+      if (!heard || last.uncallable()) {
         absentees.addBoots(node.getBoot());
-      } else {
+      }
+      if (heard) {
         oldest = Math.min(oldest, last.oldestIndexInUse());
       }
     }

@@ -242,7 +242,10 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
         discovery.callFounder(state, this::isUp);
       }
       // A record of another boot is left alone: two processes must not take turns at one name.
-      if (joined && !joiner.isIn(state) && !state.nodes().containsKey(record.getName())) {
+      if (joined
+          && !joiner.isIn(state)
+          && !state.nodes().containsKey(record.getName())
+          && !watch.callBacks().isUncallable()) {
         joiner.yieldIdentityIfTaken(state, folder::redrawIdentity);
         joiner.join();
       }

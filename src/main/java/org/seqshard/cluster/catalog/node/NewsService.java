@@ -12,6 +12,7 @@ import org.seqshard.cluster.catalog.lease.Timeline;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Timing;
+import org.seqshard.wire.Caller;
 import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.ChangesReply;
 import org.seqshard.wire.ChangesRequest;
@@ -93,11 +94,21 @@ class NewsService extends CatalogPeerGrpc.CatalogPeerImplBase {
         });
   }
 
+  @Override
+  public void callBack(Caller caller, StreamObserver<Caller> reply) {
+    watch.callBacks().calledBy(caller.getNode());
+    Calls.answerNow(reply, Caller::getDefaultInstance);
+  }
+
   /**
    * A node that has no lease, being new or cut off from the voters, learns from its callers. Others
    * will soon hear the same from a node that they are already connected to.
    */
   private void greet(GlanceRequest request) {
+    watch.callBacks().calledBy(request.getCaller());
+    if (request.getCallBack()) {
+      watch.callBack(request.getCaller());
+    }
     if (request.getEpoch() > history.known().map(CatalogState::epoch).orElse(0L)) {
       if (watch.holds().isReady()) {
         watch.hurry();

@@ -13,21 +13,21 @@ import org.seqshard.wire.Sighting;
 final class Sightings {
   private final Map<Long, Last> byBoot = new HashMap<>();
 
-  record Last(long nanos, long oldestIndexInUse) {}
+  record Last(long nanos, long oldestIndexInUse, boolean uncallable) {}
 
   synchronized void add(List<Sighting> sightings, long now) {
     for (Sighting sighting : sightings) {
       long nanos = now - MILLISECONDS.toNanos(sighting.getAgoMillis());
       byBoot.merge(
           sighting.getBoot(),
-          new Last(nanos, sighting.getOldestIndexInUse()),
+          new Last(nanos, sighting.getOldestIndexInUse(), sighting.getUncallable()),
           (known, told) -> told.nanos() - known.nanos() >= 0 ? told : known);
     }
   }
 
   /** A run that has not been heard from gets its time to be, and may be reading anything. */
   synchronized Last last(long boot, long now) {
-    return byBoot.computeIfAbsent(boot, _ -> new Last(now, 0));
+    return byBoot.computeIfAbsent(boot, _ -> new Last(now, 0, false));
   }
 
   synchronized void retain(Set<Long> boots) {
@@ -44,6 +44,7 @@ final class Sightings {
                     .setBoot(run.getKey())
                     .setAgoMillis((int) NANOSECONDS.toMillis(now - run.getValue().nanos()))
                     .setOldestIndexInUse(run.getValue().oldestIndexInUse())
+                    .setUncallable(run.getValue().uncallable())
                     .build())
         .toList();
   }

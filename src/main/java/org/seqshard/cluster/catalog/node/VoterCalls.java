@@ -15,8 +15,8 @@ import org.seqshard.wire.CatalogPeerGrpc;
 import org.seqshard.wire.CatalogPeerGrpc.CatalogPeerStub;
 
 /**
- * Calls the voters or relays that this node watches, each one call at a time, and knows which of
- * them may yet answer because their connection is only being made. Thread-safe.
+ * Calls nodes, such as the voters or relays that this one watches, each one call at a time, and
+ * knows which of them may yet answer because their connection is only being made. Thread-safe.
  */
 final class VoterCalls {
   private final Network network;

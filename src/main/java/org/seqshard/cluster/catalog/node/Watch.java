@@ -17,7 +17,9 @@ import org.seqshard.cluster.catalog.lease.StateHolds;
 import org.seqshard.cluster.catalog.node.Reports.Report;
 import org.seqshard.cluster.net.Clock;
 import org.seqshard.cluster.net.Network;
+import org.seqshard.cluster.net.Timing;
 import org.seqshard.wire.Absentees;
+import org.seqshard.wire.Caller;
 import org.seqshard.wire.GlanceReply;
 import org.seqshard.wire.GlanceRequest;
 import org.seqshard.wire.Holder;
@@ -31,6 +33,8 @@ final class Watch {
   private final History history;
   private final Follower follower;
   private final VoterCalls lines;
+  private final VoterCalls linesBack;
+  private final CallBacks callBacks;
   private final Network network;
   private final Clock clock;
   private final StateHolds holds;
@@ -52,6 +56,8 @@ final class Watch {
     this.clock = network.clock();
     this.roundNanos = clock.rawNanos();
     this.lines = new VoterCalls(network);
+    this.linesBack = new VoterCalls(network);
+    this.callBacks = new CallBacks(self.getNode(), clock::listened);
     this.holds = new StateHolds(this::hurry, this::expectsNews, clock);
     this.hearing = new VoterReplies(history, holds, network);
     var random = new SplittableRandom(network.random().nextLong());
@@ -72,6 +78,16 @@ final class Watch {
 
   VoterReplies hearing() {
     return hearing;
+  }
+
+  CallBacks callBacks() {
+    return callBacks;
+  }
+
+  void callBack(String node) {
+    var caller = Caller.newBuilder().setNode(self.getNode()).build();
+    linesBack.<Caller>call(
+        node, Timing.HANDSHAKE, (stub, reply) -> stub.callBack(caller, reply), (_, _) -> {});
   }
 
   /** Tells the health table of the nodes that have started since the last state. */
@@ -182,7 +198,10 @@ final class Watch {
 
   private GlanceRequest request(CatalogState state, Set<Long> knownDigests) {
     var own =
-        Sighting.newBuilder().setBoot(self.getBoot()).setOldestIndexInUse(holds.oldestIndex());
+        Sighting.newBuilder()
+            .setBoot(self.getBoot())
+            .setOldestIndexInUse(holds.oldestIndex())
+            .setUncallable(callBacks.isUncallable());
     return GlanceRequest.newBuilder()
         .setCaller(self.getNode())
         .setIndex(state.index())
@@ -194,12 +213,17 @@ final class Watch {
         .build();
   }
 
+  private GlanceRequest addressed(GlanceRequest request, String node) {
+    return callBacks.isDueFrom(node) ? request.toBuilder().setCallBack(true).build() : request;
+  }
+
   private void glance(String voter, GlanceRequest request, Map<Long, Absentees> known) {
     lines.<GlanceReply>call(
         voter,
         timeoutNanos(),
-        (stub, reply) -> stub.glance(request, reply),
+        (stub, reply) -> stub.glance(addressed(request, voter), reply),
         (reply, spoken) -> {
+          callBacks.answeredBy(voter);
           if (reply.hasForecast()) {
             hearing.notLost();
           }
@@ -212,8 +236,9 @@ final class Watch {
     lines.<RelayReply>call(
         relay,
         timeoutNanos(),
-        (stub, reply) -> stub.relay(request, reply),
+        (stub, reply) -> stub.relay(addressed(request, relay), reply),
         (reply, spoken) -> {
+          callBacks.answeredBy(relay);
           hearing.notLost();
           List<Report> heard =
               reply.getHearsayList().stream()

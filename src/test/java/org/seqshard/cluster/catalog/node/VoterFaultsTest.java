@@ -21,7 +21,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.raft.Seat;
@@ -249,12 +248,14 @@ class VoterFaultsTest {
   }
 
   @Test
-  @ExpectedToFail("Whether a node is up rests on its own calls.")
   void nodeThatNobodyCanCallCountsAsDown() {
     try (var nodes = new Nodes(root, 4)) {
       IntStream.range(0, 3).forEach(other -> nodes.cutOneWay(other, 3));
       Uninterruptibles.sleepUninterruptibly(Timing.LOST.plus(Timing.CALL));
       assertFalse(nodes.at(0).isUp(nodes.name(3)));
+      IntStream.range(0, 3).forEach(other -> assertTrue(nodes.at(0).isUp(nodes.name(other))));
+      nodes.heal();
+      await(() -> nodes.at(0).isUp(nodes.name(3)));
     }
   }
 
