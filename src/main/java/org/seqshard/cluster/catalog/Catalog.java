@@ -42,6 +42,9 @@ public interface Catalog {
    */
   long oldestIndexInUse();
 
+  /** The same for this node's own holds. */
+  long oldestOwnIndex();
+
   /** Whether this node leads the voters. Two may think so for a moment, so it is only a hint. */
   boolean isLeader();
 

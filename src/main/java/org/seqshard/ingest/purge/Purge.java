@@ -143,9 +143,10 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
     }
 
     private ChangeOutcome rebuild(BuildTurns.Turn turn) {
-      requireInTime(catalog.current());
-      try (StateHold hold = catalog.hold()) {
-        CatalogState parent = hold.state();
+      try (var _ = catalog.hold()) {
+        // Not the held state: that may lack a pin or a removal which the ticket covers.
+        CatalogState parent = catalog.current();
+        requireInTime(parent);
         if (!needed) {
           var confirm =
               ConfirmChange.newBuilder()

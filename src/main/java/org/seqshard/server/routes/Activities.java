@@ -65,6 +65,15 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
             .anyMatch(ActivityReport::getHasCall);
   }
 
+  /** The index of the oldest state that the node's own work holds; 0 if it does not answer. */
+  long oldestIndexAt(String node) {
+    return Calls.<ActivityReport>ask(
+            node, reply -> at(node).report(ActivityRequest.getDefaultInstance(), reply))
+        .thenApply(ActivityReport::getOldestIndex)
+        .exceptionally(_ -> 0L)
+        .join();
+  }
+
   void cancel(String node, QueryCancellation request) {
     Calls.await(Calls.<ActivityReport>ask(node, reply -> at(node).cancelQuery(request, reply)));
   }
@@ -106,7 +115,10 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
 
   private ActivityReport reportNow() {
     var report =
-        ActivityReport.newBuilder().addAllTasks(tasks.get()).addAllProblems(problems.get());
+        ActivityReport.newBuilder()
+            .addAllTasks(tasks.get())
+            .addAllProblems(problems.get())
+            .setOldestIndex(catalog.oldestOwnIndex());
     for (LaneTicket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()

@@ -121,10 +121,16 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     CatalogState state = catalog.current();
     boolean left = !state.nodes().containsKey(node);
     boolean empty = left || (state.drainedNodes().contains(node) && !state.voters().contains(node));
-    long oldest = left || !catalog.isUp(node) ? state.index() : catalog.oldestIndexInUse();
+    if (left || !catalog.isUp(node)) {
+      return new Drain(node, empty, state.index(), state.index());
+    }
+    long oldest = catalog.oldestIndexInUse();
     // A build may also have left its work on the node.
-    boolean needless = keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild();
-    return new Drain(node, empty, state.index(), needless ? state.index() : oldest);
+    if (empty && keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild()) {
+      // Other nodes' work can do without it. That which it serves itself cannot.
+      oldest = activities.oldestIndexAt(node);
+    }
+    return new Drain(node, empty, state.index(), oldest);
   }
 
   private static Optional<String> find(String nameOrUrl, Map<String, NodeRecord> nodes) {

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
@@ -33,6 +34,9 @@ public final class MemoryCatalog {
 
   /** Gives the state that holds show, which in a real cluster lags behind the newest. */
   public volatile UnaryOperator<CatalogState> shown = UnaryOperator.identity();
+
+  /** A wait for an index ends with this state, if it has that index. */
+  public volatile @Nullable CatalogState lagging;
 
   public volatile Consumer<Command.Builder> beforeSubmit = _ -> {};
 
@@ -129,7 +133,8 @@ public final class MemoryCatalog {
 
     @Override
     public CatalogState awaitIndex(long index) {
-      return state();
+      CatalogState behind = lagging;
+      return behind != null && behind.index() >= index ? behind : state();
     }
 
     @Override
@@ -150,6 +155,11 @@ public final class MemoryCatalog {
       synchronized (MemoryCatalog.this) {
         return held.isEmpty() ? state.index() : held.element();
       }
+    }
+
+    @Override
+    public long oldestOwnIndex() {
+      return oldestIndexInUse();
     }
 
     @Override

@@ -201,13 +201,17 @@ class PurgeTest {
     var manifest =
         BackupManifest.parseDelimitedFrom(new ByteArrayInputStream(backup.toByteArray()));
     for (Range range : manifest.getRangesList()) {
-      var holder =
-          cluster.nodes.stream()
-              .filter(n -> range.getFilesList().stream().allMatch(n.store::holds))
-              .findAny()
-              .orElseThrow();
-      assertFalse(DirectoryFiles.list(holder.store.open(range.getFilesList())).containsKey(2));
+      assertFalse(hasDirectory(range, 2));
     }
+  }
+
+  private boolean hasDirectory(Range range, int sample) {
+    var holder =
+        cluster.nodes.stream()
+            .filter(n -> range.getFilesList().stream().allMatch(n.store::holds))
+            .findAny()
+            .orElseThrow();
+    return DirectoryFiles.list(holder.store.open(range.getFilesList())).containsKey(sample);
   }
 
   @ParameterizedTest
@@ -264,6 +268,32 @@ class PurgeTest {
         ErrorCode.CONFLICT, assertThrows(SeqshardException.class, () -> purge(false)).code());
 
     assertEquals(3, cluster.catalog.state().dataset(1).samples().size());
+  }
+
+  @Test
+  void purgeSeesAPinThatIsNotYetShown() {
+    CatalogState unpinned = cluster.catalog.state();
+    cluster.catalog.shown = state -> state.head().hasBuild() ? unpinned : state;
+    pin();
+
+    assertEquals(
+        ErrorCode.CONFLICT, assertThrows(SeqshardException.class, () -> purge(false)).code());
+
+    assertEquals(3, cluster.catalog.state().dataset(1).samples().size());
+  }
+
+  @Test
+  void buildersOfAPurgeWaitForARemovalThatIsNotYetShown() {
+    CatalogState before = cluster.catalog.state();
+    remove(1);
+    cluster.catalog.shown = state -> state.head().hasBuild() ? before : state;
+    cluster.catalog.lagging = before;
+
+    purge(false);
+
+    for (Range range : cluster.catalog.state().ranges(RangeKind.BIN_RANGE)) {
+      assertFalse(hasDirectory(range, 1));
+    }
   }
 
   @ParameterizedTest

@@ -49,6 +49,20 @@ class DrainTest {
   }
 
   @Test
+  void drainWaitsForWorkThatTheNodeItselfServes() throws IOException {
+    try (var cluster = new TestCluster(folder, 3)) {
+      try (var _ = cluster.node(2).catalog().hold()) {
+        assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 0));
+        cluster.await(status -> status.nodes().stream().anyMatch(node -> !node.voter()));
+
+        assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 3));
+      }
+
+      assertEquals(ExitCode.OK, drain(cluster, 60));
+    }
+  }
+
+  @Test
   void nodeThatWasNeverHeardOfIsNotCalledEmpty() throws IOException {
     try (var cluster = new TestCluster(folder, 1)) {
       Call unknown = Call.get("/v1/drain").with("node", "newcomer:7401");

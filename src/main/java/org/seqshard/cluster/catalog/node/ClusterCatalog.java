@@ -295,7 +295,12 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public long oldestIndexInUse() {
-    return Math.min(watch.hearing().liveness().oldestIndexInUse(), watch.holds().oldestIndex());
+    return Math.min(watch.hearing().liveness().oldestIndexInUse(), oldestOwnIndex());
+  }
+
+  @Override
+  public long oldestOwnIndex() {
+    return watch.holds().oldestIndex();
   }
 
   @Override
