@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Json;
 import org.seqshard.common.OwnerOnly;
@@ -31,6 +32,7 @@ import org.seqshard.index.store.FileFormat;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.VersionRecord;
 
 /**
  * A backup on disk. {@code files} has the ranges' files and a length-delimited BackupManifest, each
@@ -40,9 +42,16 @@ import org.seqshard.wire.FileRef;
 public record BackupFolder(Path folder) {
   private static final String MARK = "A seqshard backup. It is whole if backup.json is here.\n";
 
-  /** The content of backup.json. That of release 0.1.0 names no cluster. */
+  /**
+   * The content of backup.json. That of release 0.1.0 names no cluster, and that of 0.2.0 no date.
+   */
   public record Label(
-      long version, int samples, long bytes, String manifest, @Nullable String cluster) {}
+      long version,
+      int samples,
+      long bytes,
+      String manifest,
+      @Nullable String cluster,
+      @Nullable Long committedMillis) {}
 
   /**
    * A backup that has been made.
@@ -156,7 +165,7 @@ public record BackupFolder(Path folder) {
 
     /**
      * Reads a {@link BackupStream} that leaves out the files that were found sound. It replaces
-     * only a backup of the same cluster, and none of a later version.
+     * only a backup of the same cluster, and none of a later version or of a lost one.
      */
     public Received receive(InputStream in) throws IOException {
       BackupManifest manifest = BackupStream.readManifest(in);
@@ -177,7 +186,8 @@ public record BackupFolder(Path folder) {
               manifest.getSamplesCount(),
               bytes,
               put(manifest, store),
-              cluster(manifest));
+              cluster(manifest),
+              committedMillis(manifest));
       kept.add(label.manifest);
       OwnerOnly.write(labelPath(), new String(Json.write(label), UTF_8) + "\n");
       store.names().stream().filter(name -> !kept.contains(name)).forEach(store::delete);
@@ -202,6 +212,19 @@ public record BackupFolder(Path folder) {
       throw refusal(
           "version %d, which is later than %d".formatted(label.version, next.getVersion()));
     }
+    if (Recovery.hasLost(next.getHistoryList(), label.version, label.committedMillis)) {
+      throw refusal(
+          "a version %d that the cluster has lost, and may be its only copy"
+              .formatted(label.version));
+    }
+  }
+
+  private static @Nullable Long committedMillis(BackupManifest manifest) {
+    return manifest.getHistoryList().stream()
+        .filter(record -> record.getVersion() == manifest.getVersion())
+        .map(VersionRecord::getCommittedMillis)
+        .findAny()
+        .orElse(null);
   }
 
   private SeqshardException refusal(String held) {

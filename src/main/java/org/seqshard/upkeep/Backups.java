@@ -21,6 +21,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Losses;
 import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.Outcome;
+import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
@@ -96,6 +97,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
     return BackupManifest.newBuilder()
         .setCluster(state.head().getCluster())
         .setVersion(version)
+        .addAllHistory(Recovery.history(state.head()))
         .setSettings(state.settings())
         .addAllRanges(
             state.ranges().stream().map(r -> r.toBuilder().clearReplicas().build()).toList())

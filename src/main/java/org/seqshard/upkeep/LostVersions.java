@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.common.Disk;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.index.store.FileStore;
@@ -59,16 +60,8 @@ final class LostVersions {
 
   private boolean lacksSeen(CatalogState state) {
     return state.version() < seen.getVersion()
-        || (seen.getVersion() > 0
-            && state.head().getVersionsList().stream().anyMatch(this::displacesSeen));
-  }
-
-  /** It has the number again, or a recovery has leapt over that. */
-  private boolean displacesSeen(VersionRecord other) {
-    long later = other.getVersion() - seen.getVersion();
-    return later == 0
-        ? other.getCommittedMillis() != seen.getCommittedMillis()
-        : 0 < later && later <= other.getSkipped();
+        || Recovery.hasLost(
+            Recovery.history(state.head()), seen.getVersion(), seen.getCommittedMillis());
   }
 
   /** As links, which take no room. */

@@ -1,6 +1,9 @@
 package org.seqshard.cluster.catalog;
 
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.wire.CatalogHead;
 import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.VersionRecord;
@@ -51,6 +54,25 @@ public final class Recovery {
             .setVersion(head.getVersion() + VERSION_LEAP)
             .setSkipped(VERSION_LEAP - 1)
             .setCommittedMillis(millis);
-    return head.toBuilder().setVersion(leap.getVersion()).addVersions(leap).build();
+    return head.toBuilder().setVersion(leap.getVersion()).addVersions(leap).addLeaps(leap).build();
+  }
+
+  /** All that {@link #hasLost} can go by. */
+  public static List<VersionRecord> history(CatalogHead head) {
+    return Stream.concat(head.getLeapsList().stream(), head.getVersionsList().stream()).toList();
+  }
+
+  /**
+   * Whether the history has leapt over the version, or has its number with another date, if any.
+   */
+  public static boolean hasLost(List<VersionRecord> history, long version, @Nullable Long millis) {
+    return version > 0
+        && history.stream()
+            .anyMatch(
+                other ->
+                    other.getVersion() == version
+                        ? millis != null && other.getCommittedMillis() != millis
+                        : version < other.getVersion()
+                            && version >= other.getVersion() - other.getSkipped());
   }
 }

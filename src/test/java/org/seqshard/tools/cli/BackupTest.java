@@ -3,15 +3,20 @@ package org.seqshard.tools.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.server.Node;
 import org.seqshard.server.TestCluster;
 import org.seqshard.tools.synth.Cohort;
@@ -85,6 +90,40 @@ class BackupTest {
       assertEquals(ExitCode.BAD_REQUEST, run(own, "backup", backup.toString(), "--update"));
       Files.writeString(label, labelled);
       assertEquals(ExitCode.OK, run(own, "backup", backup.toString(), "--update"));
+    }
+  }
+
+  /** The node's folder is rolled back. With a damaged log too, its version leaps. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void updateSparesAVersionThatTheClusterHasLost(boolean leaps) throws IOException {
+    String backup = folder.resolve("backup").toString();
+    String earlier = folder.resolve("earlier").toString();
+    File saved = folder.resolve("saved").toFile();
+    try (var own = new TestCluster(folder.resolve("own"), 1)) {
+      own.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(own, "backup", earlier));
+      own.stop(0);
+      FileUtils.copyDirectory(own.folder(0).toFile(), saved);
+      own.start(0);
+      own.load(cohort.samples(1, 2));
+      assertEquals(ExitCode.OK, run(own, "backup", backup));
+      own.wipe(0);
+      FileUtils.copyDirectory(saved, own.folder(0).toFile());
+      for (File file : FileUtils.listFiles(own.folder(0).toFile(), null, true)) {
+        if (leaps && file.getName().startsWith("log_inprogress")) {
+          Files.writeString(file.toPath(), "damage", StandardOpenOption.APPEND);
+        }
+      }
+      own.start(0);
+      own.load(cohort.samples(2, 3));
+      if (leaps) {
+        assertEquals(ExitCode.OK, run(own, "versions", "--keep", "1"));
+      }
+      assertEquals(leaps ? 1_000_003 : 3, own.load(cohort.samples(3, 4)));
+
+      assertEquals(ExitCode.BAD_REQUEST, run(own, "backup", backup, "--update"));
+      assertEquals(ExitCode.OK, run(own, "backup", earlier, "--update"));
     }
   }
 
