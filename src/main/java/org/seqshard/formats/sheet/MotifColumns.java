@@ -30,6 +30,7 @@ record MotifColumns(int letters, int name) {
 
   private static final Predicate<String> OF_GENES =
       named("(.*[ _.-])?(gene|symbol|factor|tf|protein)([ _.-]?(name|symbol|id))?");
+  private static final Predicate<String> OF_LABELS = named("(.*[ _.-])?(name|id|label|sample)");
   private static final int LONGEST_GENE_OF_LETTERS = 8;
   private static final int LONGEST_WORD = 12;
 
@@ -51,6 +52,10 @@ record MotifColumns(int letters, int name) {
 
   static boolean namesLetters(String title) {
     return OF_LETTERS.test(title);
+  }
+
+  static boolean namesNames(String title) {
+    return OF_LABELS.test(title) || OF_GENES.test(title);
   }
 
   /** Words such as "human" have IUPAC letters, but degenerate motifs are written in capitals. */

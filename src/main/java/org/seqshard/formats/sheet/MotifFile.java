@@ -19,6 +19,7 @@ import org.seqshard.formats.text.Refusal;
  */
 public final class MotifFile {
   private static final Pattern NUMBER_SIGN = Pattern.compile("#\\d++");
+  private static final Pattern WORD = Pattern.compile("[A-Z]?[a-z]{2,11}");
 
   /** More IUPAC letters are no name, as GATA and KRAS are. */
   private static final int LONGEST_NAME_OF_LETTERS = 5;
@@ -139,24 +140,35 @@ public final class MotifFile {
 
   private static boolean mayBeTheMotif(String name, String letters, boolean spaced) {
     return LETTERS.matcher(name).matches()
-        && MotifColumns.isNoWord(name)
+        && (MotifColumns.isNoWord(name)
+            || name.length() > Math.max(LONGEST_NAME_OF_LETTERS, letters.length()))
         && !name.equalsIgnoreCase(letters)
         && (name.length() > Math.min(LONGEST_NAME_OF_LETTERS, letters.length())
             || (spaced && PLAIN.matcher(name).matches()));
   }
 
   /**
-   * Many words are spelled with IUPAC letters. One is not taken for a motif above far longer ones.
+   * Many words are spelled with IUPAC letters. One is not taken for a motif beside a column's
+   * title, above far longer motifs, or above motifs in capitals.
    */
   private boolean startsWithAWord() {
-    String first = motifs.isEmpty() ? "" : motifs.getFirst().letters();
-    return motifs.size() > 1
-        && ((first.length() <= LONGEST_ABBREVIATION && !PLAIN.matcher(first).matches())
-            || !first.equals(first.toUpperCase(Locale.ROOT)))
-        && motifs.stream()
-            .skip(1)
-            .map(Entry::letters)
-            .allMatch(later -> later.length() > 2 * first.length());
+    if (motifs.size() < 2) {
+      return false;
+    }
+    String first = motifs.getFirst().letters();
+    List<String> later = motifs.stream().skip(1).map(Entry::letters).toList();
+    boolean abbreviation =
+        first.length() <= LONGEST_ABBREVIATION && !PLAIN.matcher(first).matches();
+    boolean titled =
+        MotifColumns.namesNames(motifs.getFirst().name())
+            || (WORD.matcher(first).matches() && later.stream().allMatch(MotifFile::isInCapitals));
+    return (titled && !BASES.matcher(first).matches())
+        || ((abbreviation || !isInCapitals(first))
+            && later.stream().allMatch(letters -> letters.length() > 2 * first.length()));
+  }
+
+  private static boolean isInCapitals(String letters) {
+    return letters.equals(letters.toUpperCase(Locale.ROOT));
   }
 
   /** Names such as #1 are common. Another # before a motif may mean either. */

@@ -58,7 +58,17 @@ class MisreadTablesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CpG,CG", "PAM,NGG", "sgKRAS,GAATTC", "mutant,GAATTC", "start,ATG"})
+  @ValueSource(
+      strings = {
+        "CpG,CG",
+        "PAM,NGG",
+        "sgKRAS,GAATTC",
+        "mutant,GAATTC",
+        "start,ATG",
+        "ID,GAATTC",
+        "low,gaattc",
+        "ebox,CAnnTG"
+      })
   void plainRowIsNeitherAHeaderNorTwoMotifs(String row) throws IOException {
     MotifFile.Entry first = MotifFile.read(write("m", row + "~g1,GAATTCGA")).getFirst();
 
@@ -89,6 +99,11 @@ class MisreadTablesTest {
         "GATAR,MYC -> may be a name or letters",
         "ID,BC~g,ACGTTACGTAC -> m:1: \"BC\" may be a motif or a column",
         "id,gene~ACGTTACGTAC,KRAS -> m:1: \"gene\" is not a motif",
+        "ID,TAG~g,ACGTTACGTAC -> m:1: \"TAG\" may be a motif or a column",
+        "name,match~b,GAGTCCGA -> m:1: \"match\" may be a motif or a column",
+        "sample_id,BC~b,GAGT -> m:1: \"BC\" may be a motif or a column",
+        "well,Tag~A1,GAGTCC -> m:1: \"Tag\" may be a motif or a column",
+        "wgatar,GATA -> may be a name or letters",
         "BC~ACGTTACGTAC -> m:1: \"BC\" may be a motif or a column",
         "ACGTAC,GGTTAA -> m:1: \"ACGTAC\" may be a name or letters",
         "'#515F|GTGYCAGCMGCC~806R|GGACTACH' -> m:1: \"#515F\" may be a name",
