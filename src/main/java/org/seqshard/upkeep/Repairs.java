@@ -10,15 +10,16 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Range;
 
 /**
- * Gives a range that lacks copies another. A node that should hold it would {@link CatchUp} by
- * itself, but it may be unable to, and so a replica sees to it as well.
+ * Gives a range that lacks copies, or will once a drain is done, another. A node that should hold
+ * it would {@link CatchUp} by itself, but it may be unable to, and so a replica sees to it as well.
  */
 record Repairs(Holders holders, Tasks tasks) {
   /** Takes one step for the range with the fewest copies. Returns false if none is due. */
   boolean step(Survey survey) {
     Optional<Range> due =
         survey.concerns().stream()
-            .filter(range -> survey.isThin(range) && survey.actsFor(range))
+            .filter(
+                range -> survey.staying(range).size() < survey.copies() && survey.actsFor(range))
             .filter(range -> !tasks.isResting(range) && !survey.behind(range).isEmpty())
             .min(Comparator.comparingInt(range -> survey.live(range).size()));
     due.ifPresent(

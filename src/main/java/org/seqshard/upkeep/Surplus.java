@@ -26,7 +26,7 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
         survey.live(range).stream().filter(n -> placement.isWanted(range, n)).toList();
     if (whole.size()
         < Math.max(survey.copies(), placement.enoughOf(placement.wanted(range).size()))) {
-      return false;
+      return releaseDrained(survey, range);
     }
     int mostWhenHot = 2 * survey.copies();
     boolean helped = range.getReplicasCount() <= mostWhenHot && !heat.isCool(range);
@@ -36,8 +36,7 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
             .filter(node -> !helped || !placement.mayHold(node))
             .toList();
     if (!surplus.isEmpty()) {
-      String what = "dropping %d replicas of range %d".formatted(surplus.size(), range.getId());
-      tasks.run(range, what, () -> drop(survey, range, surplus, whole));
+      startDrop(survey, range, surplus, whole);
       return true;
     }
     Optional<String> helper =
@@ -51,6 +50,22 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
                 "spreading hot range %d to %s".formatted(range.getId(), node),
                 () -> holders.add(survey, node, range, whole.reversed())));
     return helper.isPresent();
+  }
+
+  /** Stand-ins will do for this, since a node that is wanted may have no room. */
+  private boolean releaseDrained(Survey survey, Range range) {
+    List<String> staying = survey.staying(range);
+    List<String> leaving = survey.live(range).stream().filter(n -> !staying.contains(n)).toList();
+    if (leaving.isEmpty() || staying.size() < survey.copies()) {
+      return false;
+    }
+    startDrop(survey, range, leaving, staying);
+    return true;
+  }
+
+  private void startDrop(Survey survey, Range range, List<String> nodes, List<String> whole) {
+    String what = "dropping %d replicas of range %d".formatted(nodes.size(), range.getId());
+    tasks.run(range, what, () -> drop(survey, range, nodes, whole));
   }
 
   /** The keepers confirm their files first: the catalog learns of a damaged one only later. */

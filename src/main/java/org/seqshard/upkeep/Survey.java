@@ -27,6 +27,11 @@ record Survey(String self, CatalogState state, Placement placement, List<Range> 
     return liveReplicas(range).toList();
   }
 
+  /** Those of them that are not being drained. */
+  List<String> staying(Range range) {
+    return liveReplicas(range).filter(placement::mayHold).toList();
+  }
+
   /** The nodes that are up and should be replicas, but are not. */
   List<String> behind(Range range) {
     Set<String> replicas = Set.copyOf(range.getReplicasList());

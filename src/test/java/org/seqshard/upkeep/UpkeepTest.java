@@ -256,6 +256,31 @@ class UpkeepTest {
   }
 
   @Test
+  void drainGoesElsewhereWhenANodeTakesNoFiles() {
+    for (int full = 1; full < 4; full++) {
+      try (var test = new SteppedCluster(folder.resolve("full-" + full), 4, LARGE)) {
+        test.load();
+        var refusing = test.node(full);
+        test.cluster.beforeCall =
+            call -> {
+              if (call.caller() == refusing && call.method().equals("ReadChunk")) {
+                throw new SeqshardException(ErrorCode.UNAVAILABLE, "No space left on device");
+              }
+            };
+        test.drain(0, true);
+
+        for (int tries = 0; tries < 8; tries++) {
+          test.exhaust(Upkeep::repair);
+          test.pass(Duration.ofSeconds(5));
+        }
+
+        assertEquals(List.of(), test.rangesOf(test.node(0)));
+        test.cluster.assertTwoLiveCopies();
+      }
+    }
+  }
+
+  @Test
   void drainingNeverLeavesTooFewCopies() {
     try (var test = new SteppedCluster(folder, 3, LARGE)) {
       test.load();
