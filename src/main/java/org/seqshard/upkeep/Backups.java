@@ -76,7 +76,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           if (skipped.add(file.getName())) {
             copy.read(
                 file,
-                catalog.current().holdersOf(range),
+                catalog.holdersOf(range),
                 chunk -> {
                   try {
                     channel.write(chunk);

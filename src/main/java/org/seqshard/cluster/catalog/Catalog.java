@@ -1,9 +1,11 @@
 package org.seqshard.cluster.catalog;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
+import org.seqshard.wire.Range;
 
 /** One node's way to the catalog. Thread-safe. */
 public interface Catalog {
@@ -44,6 +46,9 @@ public interface Catalog {
 
   /** The same for this node's own holds. */
   long oldestOwnIndex();
+
+  /** Who may have the files of a range of an earlier state: its replicas then, and its last. */
+  List<String> holdersOf(Range earlier);
 
   /** Whether this node leads the voters. Two may think so for a moment, so it is only a hint. */
   boolean isLeader();

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.engine.Dataset;
@@ -243,14 +242,6 @@ public final class CatalogState {
 
   public Optional<Range> range(int id) {
     return Optional.ofNullable(layout.byId().get().get(id));
-  }
-
-  /** Who may have the files of a range of an earlier state: its replicas then, and those now. */
-  public List<String> holdersOf(Range earlier) {
-    return Stream.concat(Stream.of(earlier), range(earlier.getId()).stream())
-        .flatMap(range -> range.getReplicasList().stream())
-        .distinct()
-        .toList();
   }
 
   /** Every record that some retained version shows. A merge may drop what none of them names. */

@@ -133,7 +133,7 @@ public final class StoredSample {
     PartsRequest request = PartsRequest.newBuilder().setStored(stored).build();
     List<String> failures = new ArrayList<>();
     for (String node :
-        catalog.current().holdersOf(range).stream()
+        catalog.holdersOf(range).stream()
             .sorted(Comparator.comparing(n -> !catalog.isUp(n)))
             .toList()) {
       try {

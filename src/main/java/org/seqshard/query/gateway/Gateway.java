@@ -161,7 +161,7 @@ public final class Gateway {
   /** A query may run for a day, and outlast all the replicas that its state names. */
   private Route renewed(Route route) {
     Route now = currentLayout().route(route.range().getId(), _ -> true);
-    return now == null ? route : route.alsoOn(now);
+    return route.alsoOn(now == null ? links(catalog.holdersOf(route.range())) : now.replicas());
   }
 
   Layout currentLayout() {

@@ -26,15 +26,14 @@ record Route(Range range, RangeRead whole, List<NodeLink> replicas, long bytes, 
   }
 
   /**
-   * The same files, on the replicas of a later route of the range as well. Those may lack the
-   * files, and then refuse.
+   * The same files, on later replicas of the range as well. Those may lack the files, and then
+   * refuse.
    */
-  Route alsoOn(Route later) {
-    if (replicas.containsAll(later.replicas)) {
+  Route alsoOn(List<NodeLink> later) {
+    if (replicas.containsAll(later)) {
       return this;
     }
-    List<NodeLink> all =
-        Stream.concat(replicas.stream(), later.replicas.stream()).distinct().toList();
+    List<NodeLink> all = Stream.concat(replicas.stream(), later.stream()).distinct().toList();
     List<String> names = all.stream().map(node -> node.peer().name()).toList();
     return new Route(
         range.toBuilder().clearReplicas().addAllReplicas(names).build(),

@@ -19,6 +19,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Range;
 import org.seqshard.wire.Settings;
 import org.seqshard.wire.UserRecord;
 
@@ -30,6 +31,7 @@ public final class MemoryCatalog {
   private final List<Consumer<CatalogState>> listeners = new ArrayList<>();
   private final Map<String, Duration> down = new HashMap<>();
   private final Queue<Long> held = new PriorityQueue<>();
+  private final LastReplicas lastReplicas = new LastReplicas();
   private CatalogState state;
 
   /** Gives the state that holds show, which in a real cluster lags behind the newest. */
@@ -43,6 +45,7 @@ public final class MemoryCatalog {
   public MemoryCatalog(Settings settings, List<String> nodes) {
     var admin = Tokens.user("admin", UserRecord.Role.ADMIN, ADMIN_TOKEN);
     state = CatalogState.found(1, settings, record(nodes.getFirst()), admin);
+    listeners.add(lastReplicas::follow);
     nodes.forEach(this::join);
   }
 
@@ -108,6 +111,11 @@ public final class MemoryCatalog {
     @Override
     public Holder self() {
       return state().holder(node);
+    }
+
+    @Override
+    public List<String> holdersOf(Range earlier) {
+      return lastReplicas.holdersOf(earlier);
     }
 
     @Override

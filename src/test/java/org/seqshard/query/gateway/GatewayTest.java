@@ -1,26 +1,35 @@
 package org.seqshard.query.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Change;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
 import org.seqshard.common.engine.Engine;
@@ -61,6 +70,41 @@ class GatewayTest {
 
       Engine engine = engine(later, cluster, held, new Cancellation(), Account.NONE);
       assertEquals(2L, hits(engine, "GATTACAGATT"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workFindsTheLastReplicasOfARangeThatHasMoved(boolean ended) throws IOException {
+    try (var cluster = new LoadCluster(folder, 4)) {
+      LoadCluster.Node node = cluster.nodes.getFirst();
+      LoadCluster.Node gone = cluster.nodes.getLast();
+      gone.kill();
+      var other =
+          new SampleInput("t", List.of(), Map.of(), InputFile.ofText("t", ">b\nAC"), Map.of());
+      var _ = cluster.load(List.of(SAMPLE, other));
+      var whole = new ByteArrayOutputStream();
+      cluster.backups().write(Optional.empty(), Set.of(), whole);
+      var image = cluster.catalog.state().toImage().toBuilder();
+      image.getRangesBuilderList().forEach(range -> range.clearReplicas().addReplicas(gone.name));
+      CatalogState held = CatalogState.of(image.build());
+
+      try (var _ = cluster.catalog.at(node.name).hold()) {
+        if (ended) {
+          var _ = cluster.commit(new Change(null, false, List.of("t")));
+          var _ = node.purge(false, Optional.empty());
+        }
+        cluster.catalog.shown = _ -> held;
+
+        Engine engine = engine(node, cluster, held, new Cancellation(), Account.NONE);
+        assertEquals(2L, hits(engine, "GATTACAGATT"));
+        var fasta = new ByteArrayOutputStream();
+        node.loads.exportGenome("t", null, () -> fasta);
+        assertEquals(">b\nAC\n", fasta.toString(UTF_8));
+        var backup = new ByteArrayOutputStream();
+        cluster.backups().write(Optional.empty(), Set.of(), backup);
+        assertArrayEquals(whole.toByteArray(), backup.toByteArray());
+      }
     }
   }
 

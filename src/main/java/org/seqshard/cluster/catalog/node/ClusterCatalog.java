@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
+import org.seqshard.cluster.catalog.LastReplicas;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.images.ImageShelf;
@@ -38,6 +39,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.Holder;
 import org.seqshard.wire.NodeRecord;
+import org.seqshard.wire.Range;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +56,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
   private final ExecutorService voting = Executors.newCachedThreadPool(threads("catalog-voter"));
   private final History history = new History();
+  private final LastReplicas lastReplicas = new LastReplicas();
   private final NodeRecord record;
   private final NodeFolder folder;
   private final Follower follower;
@@ -170,6 +173,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     keeper.goOnWithoutLostVoters(false);
     discovery.noteJoined();
     peerService.startForecasts();
+    history.onChange(lastReplicas::follow);
     history.onChange(watch.holds()::learn);
     history.onChange(watch::noteNewRuns);
     joined = true;
@@ -301,6 +305,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   @Override
   public long oldestOwnIndex() {
     return watch.holds().oldestIndex();
+  }
+
+  @Override
+  public List<String> holdersOf(Range earlier) {
+    return lastReplicas.holdersOf(earlier);
   }
 
   @Override
