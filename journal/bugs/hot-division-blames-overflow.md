@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** none yet, since it depends on when the JVM compiles
+**Test:** `HotDivisionTest`, which failed with the option taken out
 
 An independent model-run tester of the fixes found it. After a join had [guarded](join-guards-no-condition.md) many divisions by zero, later queries that divided by zero were told that a number is too large.
 

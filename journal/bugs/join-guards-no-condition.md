@@ -1,7 +1,7 @@
 # A condition that can fail is tried before the join that would guard it
 
 **State:** partly fixed
-**Test:** `StandardMeaningTest.joinGuardsACondition`, `StandardMeaningTest.countGuardsACondition`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`
+**Test:** `StandardMeaningTest.joinGuardsACondition`, `StandardMeaningTest.rowThatIsDroppedDoesNotFail`, `PostgresAgreesTest.noAnswerRestsOnAFailure`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`
 
 **Found by.** The model that fixed `tagged-spreads-over-join`, trying guarded queries by hand.
 
@@ -9,14 +9,37 @@
 
 **Cause.** A condition on one table is moved down to that table. SQL allows this, and PostgreSQL is known to do the same.
 
-**Fix.** `FailAfterJoins` runs after all other rewrites, so scans and joins stay as they were. The condition still drops rows on its table. A row for which it fails goes on with the values that it read, and the condition is tried again above the joins. That covers `IN (SELECT …)` and `NOT EXISTS`, which are joins too.
+**Fix.** `FailAfterJoins` runs after all other rewrites, so scans and joins stay as they were. The condition still drops rows on its table. A row for which it fails goes on with its failure as a text, which is raised above the joins. That covers `IN (SELECT …)` and `NOT EXISTS`, which are joins too.
 
 **Tried and dropped.** Two ways were only thought through. Holding the condition above the join makes joins hold rows that they drop today. A copy with `try_cast` hides a failed cast under `coalesce`.
 
 **Result.** The five cases of the first test fail without the fix. A script on a real node failed before it and held after it.
 
-**Cost.** A join holds a few more empty columns for each such condition.
+**Cost.** A join holds one more empty column for each such condition.
 
-**Left.** `countGuardsACondition` is expected to fail: a count in `HAVING` guards nothing. Nor is there a guard for a join's key, a condition on two tables, the optional side of an outer join, a subquery under `CASE` or the flanks of `sequence_at`. Each gives an error, never a wrong answer, and `CASE` or `try_cast` guards a plain cast or division anywhere.
+**Second fix.** An independent model-run tester of the fixes found that nothing guarded a condition on `sample` alone, or one beside `UNNEST`. These and other gaps are closed; 20 cases of the second test failed before.
 
-An independent model-run tester of the fixes found two more that nothing guards, as in 0.2.0: a condition on `sample` alone, and one beside `UNNEST`.
+| gap | now |
+| --- | --- |
+| `HAVING`, `DISTINCT`, `EXCEPT`, `INTERSECT`, `UNION` | `FilterBeforeMerging` leaves the condition above, and moves down a copy that cannot fail |
+| the optional side of an outer join | the failure is raised when the row fits a partner |
+| `UNNEST`, and a condition on two tables below a third | the failure travels on, as through a join |
+| the sample alone | below a join it is checked as any other condition is, and its copy still chooses the samples |
+| a correlated subquery's `WHERE` | [it fails only for an outer row that asks](cast-in-subquery-too-large.md) |
+| `n::int <> 0 AND 2 / n::int > 1` below a join | the parts are tried in turn; the first fix worked out both |
+
+Below a locus join, a cast or division of the sample's name now keeps a sum of lengths or overlaps from running on the shards.
+
+**Where SQL leaves the order open.** A join's key is worked out for all rows of its table, to be hashed. PostgreSQL 15.18 fails in the same way:
+
+```sql
+CREATE TABLE a AS SELECT 'A' AS k, i AS n FROM generate_series(1, 1000) i;
+CREATE TABLE b AS SELECT * FROM (VALUES ('A', '5'), ('B', 'NA')) v(k, x);
+ANALYZE;
+SELECT count(*) FROM a JOIN b ON a.k = b.k AND b.x::int = a.n;
+-- ERROR:  invalid input syntax for type integer: "NA"
+```
+
+It also fails for `a LEFT JOIN b ON a.k = b.k AND b.x::int > 1` and for `GROUP BY x HAVING min(k) = 'A' AND x::int > 1`, which seqshard answers.
+
+**Left.** `StandardMeaningTest.caseGuardsASubQuery` is expected to fail: unless it is tied to its outer row by `=` alone, a subquery runs though its branch of a `CASE` is not taken. PostgreSQL answers that. The flanks of `sequence_at` are worked out before any join. Of 1,000 generated queries with unguarded divisions, 21 failed that PostgreSQL answered, having tried their parts in another order; they were not traced one by one. Each is an error, never a wrong answer.

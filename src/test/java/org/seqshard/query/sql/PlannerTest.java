@@ -112,7 +112,17 @@ class PlannerTest {
         "SELECT count(*) FROM regions JOIN samples s USING (sample) WHERE coalesce(s.attributes['site']::int, 0) > 9",
         "SELECT count(*) FROM samples s JOIN regions r USING (sample) WHERE r.name::int > 9",
         "SELECT count(*) FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.name::int > 9 WHERE r.chrom IS NULL",
-        "SELECT count(*) FROM samples s WHERE NOT EXISTS (SELECT 1 FROM regions r WHERE r.sample = s.sample AND r.name::int > 9)"
+        "SELECT count(*) FROM samples s WHERE NOT EXISTS (SELECT 1 FROM regions r WHERE r.sample = s.sample AND r.name::int > 9)",
+        "SELECT name FROM regions GROUP BY name HAVING count(*) > 1 AND name::int > 9",
+        "SELECT * FROM (SELECT name FROM regions EXCEPT SELECT 'G1') WHERE name::int > 9",
+        "SELECT tag FROM samples, UNNEST(tags) t(tag) WHERE tag = 'lung' AND attributes['site']::int > 9",
+        "SELECT count(*) FROM regions JOIN (VALUES 'G1') v(name) USING (name) WHERE sample::int > 9",
+        "SELECT count(*) FROM regions r JOIN samples s USING (sample) JOIN (VALUES 'G1') v(name) USING (name) WHERE bases / (contigs - length(name)) > 9",
+        "SELECT count(*) FROM samples s WHERE (SELECT max(name::int) FROM regions r WHERE r.sample = s.sample) > 9",
+        "SELECT count(*) FROM samples s WHERE 9 IN (SELECT name::int FROM regions r WHERE r.sample = s.sample)",
+        "SELECT count(*) FROM regions r WHERE EXISTS (SELECT 1 FROM samples s WHERE s.sample = r.sample AND attributes['site']::int > 9)",
+        "SELECT count(*) FROM regions r WHERE EXISTS (SELECT 1 FROM samples s WHERE s.sample = r.sample AND s.sample::int > 9)",
+        "SELECT count(*) FROM regions r, LATERAL (SELECT DISTINCT sample, attributes['site']::int AS n FROM samples s WHERE s.sample = r.sample) WHERE n > 9"
       })
   void conditionThatFailsForARowThatCountsIsAnError(String query) {
     for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {
@@ -139,6 +149,26 @@ class PlannerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count((SELECT max(score::int) %s)) FROM %s",
+        "SELECT sum((SELECT min(100 / chrom_end) %s)) FROM (SELECT * FROM %s LIMIT 99999) m",
+        "SELECT count(*) FROM %2$s AND 9 IN (SELECT score::int %1$s)",
+        "SELECT count(*) FROM %2$s AND (9 < ANY (SELECT score::int + 1 %1$s))",
+        "SELECT sum(n) FROM (SELECT * FROM %2$s) m, LATERAL (SELECT score::int AS n %1$s ORDER BY 1 LIMIT 1)"
+      })
+  void subQueryThatCanFailHoldsNoOuterRows(String form) {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(500_000, 1_000_000));
+    String query =
+        form.formatted(
+            "FROM regions r WHERE r.sample = m.sample AND r.chrom_end = m.chrom_end AND score > 8",
+            "matches m WHERE motif = 'N'");
+
+    assertEquals(
+        Answers.lines(Answers.UNPUSHED, query, REFERENCE), Answers.lines(sql, query, engine));
+  }
+
   @Test
   void subQueryThatCanFailRunsOnceForRowsOfALimit() {
     String query =
@@ -149,7 +179,7 @@ class PlannerTest {
     assertEquals(
         Answers.sorted(Answers.UNPUSHED, query, REFERENCE),
         Answers.sorted(Answers.PUSHED, query, engine));
-    assertEquals(2, engine.scans.size());
+    assertEquals(3, engine.scans.size(), "the outer rows, the values and their failures");
   }
 
   @Test

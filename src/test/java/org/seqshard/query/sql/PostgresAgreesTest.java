@@ -55,7 +55,7 @@ class PostgresAgreesTest {
 
   @Test
   void generatedQueriesAgree(@TempDir Path folder) throws IOException {
-    var generator = new StandardQueries(random);
+    var generator = new StandardQueries(random, false);
     List<String> queries = Stream.generate(generator::next).limit(QUERIES).toList();
     List<String> faults = new ArrayList<>();
     int compared = 0;
@@ -93,6 +93,59 @@ class PostgresAgreesTest {
     faults.sort(Comparator.comparingInt(String::length));
     assertEquals("", String.join("\n", faults));
     assertTrue(compared > QUERIES * 0.8, "too many were refused");
+  }
+
+  /** A query may pass over a failure only if no value in its place would change the answer. */
+  @Test
+  void noAnswerRestsOnAFailure(@TempDir Path folder) throws IOException {
+    var generator = new StandardQueries(random, true);
+    List<String> queries =
+        Stream.generate(generator::next)
+            .filter(StandardQueries.FAILING.asPredicate())
+            .limit(QUERIES)
+            .toList();
+    List<String> faults = new ArrayList<>();
+    int answered = 0;
+    try (var postgres = new Postgres(folder)) {
+      postgres.script(tables());
+      List<List<Optional<List<String>>>> theirs = new ArrayList<>();
+      for (String value : List.of("-99", "1", "99")) {
+        String mended = "(CASE WHEN $1 = $2 THEN %s ELSE $0 END)".formatted(value);
+        theirs.add(
+            answers(
+                postgres,
+                queries.stream()
+                    .map(query -> StandardQueries.FAILING.matcher(query).replaceAll(mended))
+                    .toList()));
+      }
+      for (int i = 0; i < QUERIES; i++) {
+        String query = queries.get(i);
+        try {
+          List<String> ours =
+              alike(
+                  Answers.lines(
+                      Answers.PUSHED, query, new ScanInterpreter(reference).shuffling(i)));
+          answered++;
+          for (var all : theirs) {
+            if (!all.get(i).orElse(ours).equals(ours)) {
+              faults.add("%s%n  gave %s%n  for  %s".formatted(query, ours, all.get(i)));
+              break;
+            }
+          }
+        } catch (SeqshardException e) {
+          if (theirs.getFirst().get(i).isPresent()
+              && !e.getMessage().contains("divides by zero")
+              && !e.getMessage().contains("never meet")
+              && !isDocumented(e, query)) {
+            faults.add(query + "\n  failed: " + e.getMessage());
+          }
+        }
+      }
+    }
+    System.out.printf("Answered %d of %d.%n", answered, QUERIES);
+    faults.sort(Comparator.comparingInt(String::length));
+    assertEquals("", String.join("\n", faults));
+    assertTrue(answered > QUERIES * 0.3, "too many failed");
   }
 
   /** Empty for a query that fails. */

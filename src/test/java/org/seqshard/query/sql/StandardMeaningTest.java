@@ -19,6 +19,9 @@ import org.seqshard.tools.reference.Reference;
  * for the data.
  */
 class StandardMeaningTest {
+  private static final String WITH_A_VALUE_THAT_FAILS =
+      "WITH v AS (SELECT sample, replace(replace(sample, 'A', '5'), 'B', 'NA') AS x FROM samples) ";
+
   /** Each would fail, or lose rows, if it were also tried on the other side of its join. */
   @ParameterizedTest
   @CsvSource(
@@ -57,13 +60,79 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
-  /** A condition on a key is tried before the groups are counted. */
+  /** Calcite would work out something untrue about the rows, and drop a step for it. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT a.sample, s.sample FROM samples a JOIN samples b ON a.sample < b.sample LEFT JOIN samples s ON s.sample = a.sample AND s.sample = b.sample => A null
+          SELECT count(*) FROM regions g LEFT JOIN regions p ON p.chrom_start = g.chrom_start AND p.chrom_start = g.chrom_end WHERE g.chrom_start < g.chrom_end AND p.name IS NULL => 4
+          SELECT count(*) FROM regions g FULL JOIN samples s ON bases = chrom_start AND bases = chrom_end JOIN samples t ON t.sample = g.sample WHERE chrom_start <> chrom_end => 4
+          SELECT count(*) FROM samples RIGHT JOIN regions ON bases = chrom_start AND bases = chrom_end WHERE chrom_start < chrom_end => 4
+          SELECT DISTINCT max(z) FILTER (WHERE k > 2) FROM (VALUES ('a', 1), ('b', 2), ('c', 3)) t(z, k) GROUP BY k => c; null
+          SELECT count(DISTINCT m), count(*) FROM (SELECT DISTINCT min(sample) FILTER (WHERE bases > 99) AS m FROM (SELECT sample, max(bases) AS bases FROM samples GROUP BY sample) GROUP BY bases) => 0 1
+          """)
+  void noStepIsDroppedOnAGuess(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT string_agg(sample, NULL ORDER BY sample) FROM samples => AB
+          SELECT string_agg(sample, name ORDER BY chrom_end DESC) FROM regions => Ag1Ag2AB
+          SELECT string_agg(DISTINCT chrom, NULL::text) FROM regions => c
+          """)
+  void missingSeparatorDropsNoText(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  /** In v, x is '5' for sample A and 'NA' for B, which has no hit and no named region. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT chrom_start FROM regions GROUP BY chrom_start HAVING count(*) = 1 AND 10 / chrom_start > 1 => 1
+          SELECT x FROM (SELECT x FROM v JOIN regions USING (sample) GROUP BY x HAVING count(*) > 1) WHERE x::int > 1 => 5
+          SELECT x FROM (SELECT x FROM v EXCEPT SELECT 'NA') WHERE x::int > 1 => 5
+          SELECT x FROM (SELECT x FROM v INTERSECT SELECT '5') WHERE x::int > 1 => 5
+          SELECT x FROM (SELECT * FROM v UNION ALL SELECT 'C', 'NA') u JOIN regions USING (sample) WHERE name = 'g1' AND x::int > 1 => 5
+          SELECT x FROM (SELECT DISTINCT * FROM v) u JOIN regions USING (sample) WHERE name = 'g1' AND x::int > 1 => 5
+          SELECT name, x FROM regions r LEFT JOIN v ON v.sample = r.sample AND x::int > 1 WHERE name = 'g1' => g1 5
+          SELECT k, r.name FROM regions r RIGHT JOIN (VALUES 'g2', 'g3') n(k) ON name = k AND 10 / chrom_start > 1 => g2 g2; g3 null
+          SELECT x FROM v JOIN samples s USING (sample), UNNEST(s.tags) t(tag) WHERE tag <> 'lung' AND x::int > 1 => 5
+          SELECT sample FROM samples, UNNEST(tags) t(tag) WHERE tag <> 'lung' AND 20 / (bases - 10) > 0 => A
+          SELECT count(*) FROM samples s CROSS JOIN UNNEST(tags) t(tag) JOIN matches m ON m.sample = s.sample WHERE motif = 'GAATTC' AND 20 / (bases - 10) > 0 => 4
+          SELECT name FROM regions JOIN (VALUES 'g2') n(name) USING (name) WHERE 1 / (position(sample IN 'BA') - 1) = 1 => g2
+          SELECT count(*) FROM regions r JOIN matches m ON inside(m.locus, r.locus) WHERE motif = 'GAATTC' AND 1 / (position(r.sample IN 'BA') - 1) = 1 => 4
+          SELECT name FROM regions JOIN samples USING (sample) JOIN (VALUES 'g2') n(name) USING (name) WHERE bases / chrom_start > 1 => g2
+          SELECT name FROM regions JOIN samples USING (sample) WHERE score::int - 1 <> 0 AND 2 / (score::int - 1) > 1 => g2
+          SELECT (SELECT count(*) FROM v WHERE v.sample = r.sample AND x::int > 1) FROM regions r WHERE name = 'g1' => 1
+          SELECT name FROM regions r WHERE name = 'g1' AND EXISTS (SELECT 1 FROM v WHERE v.sample = r.sample AND x::int > 1) => g1
+          SELECT name FROM regions r WHERE name = 'g1' AND NOT EXISTS (SELECT 1 FROM v WHERE v.sample = r.sample AND x::int > 9) => g1
+          SELECT name FROM regions r WHERE name > '' AND 5 IN (SELECT x::int FROM v WHERE v.sample = r.sample) AND score = 1 => g1
+          SELECT CASE WHEN bases > 10 THEN (SELECT max(x::int) FROM v WHERE v.sample = s.sample) END FROM samples s => 5; null
+          SELECT count(*) FROM (SELECT (SELECT max(x::int) FROM v WHERE v.sample = s.sample) FROM samples s) => 2
+          SELECT (SELECT max(n) FROM (SELECT x::int AS m, 1 / length(x) AS n FROM v WHERE v.sample = s.sample)) FROM samples s => 0; 1
+          SELECT n FROM regions r, LATERAL (SELECT x::int AS n FROM v WHERE v.sample = r.sample ORDER BY 1 LIMIT 1) WHERE name = 'g1' => 5
+          """)
+  void rowThatIsDroppedDoesNotFail(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
+  }
+
   @Test
   @ExpectedToFail
-  void countGuardsACondition() {
+  void caseGuardsASubQuery() {
     KnownAnswersTest.assertBothModesGive(
-        "SELECT chrom_start FROM regions GROUP BY chrom_start HAVING count(*) = 1 AND 10 / chrom_start > 1",
-        "1");
+        "SELECT CASE WHEN bases < 0 THEN (SELECT max(name::int) FROM regions) END FROM samples",
+        "null; null");
   }
 
   @ParameterizedTest
@@ -173,10 +242,7 @@ class StandardMeaningTest {
           SELECT (SELECT x::int FROM v WHERE v.sample = r.sample) FROM regions r WHERE name = 'g1' => 5
           """)
   void guardComesFirst(String query, String rows) {
-    KnownAnswersTest.assertBothModesGive(
-        "WITH v AS (SELECT sample, replace(replace(sample, 'A', '5'), 'B', 'NA') AS x FROM samples) "
-            + query,
-        rows);
+    KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -33,13 +34,18 @@ final class StandardQueries {
   private static final String INFINITY = "CAST('Infinity' AS DOUBLE PRECISION)";
   private static final String SEARCH = "%1$smotif = 'ACGT' AND %1$smismatches <= 1";
 
+  /** Nothing guards it, and it fails for one of its column's values. */
+  static final Pattern FAILING = Pattern.compile("\\(13 / \\(([\\w.]+) - (\\d)\\)\\)");
+
   private final Random random;
+  private final boolean mayFail;
   private int aliases;
 
   /** Whether the query has a WITH table for its selects to read. */
   private boolean hasWith;
 
-  StandardQueries(Random random) {
+  StandardQueries(Random random, boolean mayFail) {
+    this.mayFail = mayFail;
     this.random = random;
   }
 
@@ -106,17 +112,23 @@ final class StandardQueries {
 
   private String select(List<Type> types, List<Value> outer, int depth) {
     From from = from(depth);
-    List<Value> scope = both(from.columns, outer);
+    // A failure travels in another way where only a key ties the subquery to its outer row.
+    boolean keyed = mayFail && has(Type.INTEGER, outer) && random.nextInt(4) > 0;
+    List<Value> scope = keyed ? from.columns : both(from.columns, outer);
     String rest =
         " FROM %s WHERE %s AND %s"
             .formatted(from.sql, from.where, pick(() -> "TRUE", () -> condition(scope, depth)));
+    if (keyed) {
+      Type key = pick(PLAIN);
+      rest += " AND %s = %s".formatted(column(key, from.columns), column(key, outer));
+    }
     List<Value> visible = scope;
     int kind = random.nextInt(6);
     if (kind < 2) {
       List<Value> plain = from.columns.stream().filter(c -> c.type != Type.LOCUS).toList();
       List<Value> keys = Stream.generate(() -> pick(plain)).limit(random.nextInt(3)).toList();
       visible = both(keys, PLAIN.stream().map(type -> aggregate(type, from.columns)).toList());
-      visible = both(visible, outer.isEmpty() ? List.of() : List.of(pick(outer)));
+      visible = both(visible, (outer.isEmpty() || keyed) ? List.of() : List.of(pick(outer)));
       if (!keys.isEmpty()) {
         String list = keys.stream().map(Value::sql).collect(joining(", "));
         rest += pick(" GROUP BY %s", " GROUP BY %s", " GROUP BY ROLLUP(%s)").formatted(list);
@@ -326,6 +338,9 @@ final class StandardQueries {
 
   private String value(Type type, List<Value> scope, int depth) {
     String a = column(type, scope);
+    if (mayFail && type == Type.INTEGER && random.nextInt(3) == 0) {
+      return failing(a);
+    }
     String b = pick(column(type, scope), literal(type));
     return switch (random.nextInt(depth > 0 ? 11 : 10)) {
       case 0 -> "%s(%s, %s)".formatted(pick("coalesce", "nullif", "greatest", "least"), a, b);
@@ -360,6 +375,11 @@ final class StandardQueries {
     };
   }
 
+  private String failing(String column) {
+    String division = "(13 / (%s - %d))".formatted(column, random.nextInt(10));
+    return FAILING.matcher(division).matches() ? division : column;
+  }
+
   private String subQuery(Type type, List<Value> scope, int depth) {
     List<Value> outer = scope.stream().filter(column -> column.sql.contains(".")).toList();
     return select(List.of(type), random.nextInt(4) == 0 ? List.of() : outer, depth - 1);
@@ -370,6 +390,12 @@ final class StandardQueries {
     String a = column(type, scope);
     String b = pick(column(type, scope), literal(type));
     String operator = pick("=", "=", "<>", "<", ">=");
+    if (mayFail && random.nextInt(4) == 0) {
+      String other = pick(column(Type.INTEGER, scope), "1");
+      return "%s %s %s AND %s"
+          .formatted(
+              failing(column(Type.INTEGER, scope)), operator, other, condition(scope, depth));
+    }
     List<Value> samples = scope.stream().filter(column -> column.sql.endsWith(".sample")).toList();
     if (samples.size() > 1 && random.nextInt(6) == 0) {
       // This may keep loci apart, or only seem to.

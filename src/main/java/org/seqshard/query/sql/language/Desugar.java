@@ -163,6 +163,13 @@ final class Desugar extends SqlShuttle {
         operands.add(1, SqlLiteral.createCharString(",", position));
         return operator.createCall(call.getFunctionQuantifier(), position, operands);
       }
+      if (!(operands.get(1) instanceof SqlCharStringLiteral)) {
+        // Calcite would leave out each row whose separator is NULL.
+        call.setOperand(
+            1,
+            SqlStdOperatorTable.COALESCE.createCall(
+                position, operands.get(1), SqlLiteral.createCharString("", position)));
+      }
     }
     if (operator.equals(Functions.MEDIAN)) {
       List<SqlNode> operands = new ArrayList<>(call.getOperandList());

@@ -111,6 +111,16 @@ public final class Functions {
   /** Whether a condition is true, or null if working it out fails. */
   public static final SqlFunction TRY = nullable("$try", BOOLEAN, "", "");
 
+  /** What goes wrong in working the operand out, as a text; null if nothing does. */
+  public static final SqlFunction FAILURE = nullable("$failure", TEXT, "", "");
+
+  /** Throws such a failure, and is null if there is none. */
+  public static final SqlFunction RAISE = nullable("$raise", BOOLEAN, "", "");
+
+  /** The operand, or any value of its type if working it out fails. */
+  public static final SqlFunction OR_ANYTHING =
+      new Function("$or_anything", ReturnTypes.ARG0, false, new Signature("", ""));
+
   /** A cast that can fail, and how the query names its value; empty to give null instead. */
   public static final SqlFunction CHECKED_CAST = nullable("$cast", TEXT, "", "");
 

@@ -38,16 +38,32 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
     if (!(operator instanceof Correlate join)) {
       return operator;
     }
-    RelNode joined = join(join, join.getRight());
+    var failing = new FailingSubQuery(join);
+    if (!mayCopy && failing.failsInCondition()) {
+      // Like outer rows, the subquery's own must have their conditions before they are copied.
+      return operator;
+    }
+    RelNode joined = mayCopy ? failing.joined() : null;
+    if (joined == null || Rels.size(joined) > MAX_COPYING_OPERATORS) {
+      joined = join(join, join.getRight());
+    }
     if (joined == null && mayCopy && Rels.contains(join.getRight(), Guarded::inProjection)) {
       joined = join(withStoredOuterRows(join), join.getRight());
     }
-    return joined == null
-        ? operator
-        : Rels.project(joined, Rels.typedAs(operator, Rels.columns(joined)));
+    return joined == null ? operator : withColumnsOf(join, joined);
   }
 
-  /** A subquery that can fail must be given the outer rows' values, so those are read twice. */
+  /** Null if the subquery must be given the outer rows' values. */
+  static @Nullable RelNode withoutCopy(Correlate join) {
+    RelNode joined = new Decorrelate(false).join(join, join.getRight());
+    return joined == null ? null : withColumnsOf(join, joined);
+  }
+
+  private static RelNode withColumnsOf(Correlate join, RelNode joined) {
+    return Rels.project(joined, Rels.typedAs(join, Rels.columns(joined)));
+  }
+
+  /** A subquery that can fail, and was not split, needs the outer rows' values first. */
   private static Correlate withStoredOuterRows(Correlate join) {
     if (Rels.isCorrelated(join.getLeft())) {
       return join;

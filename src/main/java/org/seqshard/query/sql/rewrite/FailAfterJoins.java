@@ -1,19 +1,20 @@
 package org.seqshard.query.sql.rewrite;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexBuilder;
-import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.query.sql.language.Functions;
 
 /**
@@ -21,113 +22,112 @@ import org.seqshard.query.sql.language.Functions;
  * rows there, but a row for which it fails goes on, and fails only if the joins keep it.
  */
 final class FailAfterJoins {
-  /**
-   * An operator's rows, with further columns after its own.
-   *
-   * @param checks conditions on those further columns, which fail for the rows that are to fail
-   */
-  private record Pending(RelNode rows, List<RexNode> checks) {}
-
   private FailAfterJoins() {}
 
   static RelNode in(RelNode operator) {
-    Pending pending = pending(operator, false);
+    RelNode rows = pending(operator, false);
     return Rels.project(
-        Rels.filter(pending.rows, pending.checks),
-        Rels.columns(pending.rows).subList(0, Rels.width(operator)));
+        Rels.filter(rows, raising(failures(operator, rows), rows)),
+        Rels.columns(rows).subList(0, Rels.width(operator)));
   }
 
-  private static Pending pending(RelNode operator, boolean belowJoin) {
+  /** The operator's rows, with a further column for each {@link Functions#FAILURE} that waits. */
+  private static RelNode pending(RelNode operator, boolean belowJoin) {
     return switch (operator) {
-      case Filter filter -> filtered(filter, pending(filter.getInput(), belowJoin), belowJoin);
-      case Project project when belowJoin && !project.containsOver() -> {
-        Pending input = pending(project.getInput(), true);
-        int own = Rels.width(project.getInput());
-        yield input.checks.isEmpty()
-            ? new Pending(project.copy(project.getTraitSet(), List.of(input.rows)), List.of())
-            : new Pending(
-                Rels.project(input.rows, Rels.concat(project.getProjects(), from(own, input.rows))),
-                RexUtil.shift(input.checks, Rels.width(project) - own));
+      case Filter filter -> {
+        RelNode input = pending(filter.getInput(), belowJoin);
+        List<RexNode> guarded = belowJoin ? guardedIn(filter.getCondition()) : List.of();
+        yield noting(
+            guarded, Rels.filter(input, List.of(lenient(filter.getCondition(), guarded, input))));
       }
-      case Join join -> joined(join);
+      case Project project when belowJoin && !project.containsOver() -> {
+        RelNode input = pending(project.getInput(), true);
+        yield Rels.project(
+            input, Rels.concat(project.getProjects(), failures(project.getInput(), input)));
+      }
+      case Aggregate groups
+          when belowJoin
+              && groups.getAggCallList().isEmpty()
+              && Aggregate.isSimple(groups)
+              && groups.getGroupCount() > 0 -> {
+        RelNode input = pending(groups.getInput(), true);
+        ImmutableBitSet keys =
+            groups
+                .getGroupSet()
+                .union(ImmutableBitSet.range(Rels.width(groups.getInput()), Rels.width(input)));
+        yield groups.copy(groups.getTraitSet(), input, keys, null, List.of());
+      }
+      case Join join when join.getJoinType() != JoinRelType.FULL -> joined(join, belowJoin);
+      case Correlate join -> {
+        RelNode left = pending(join.getLeft(), true);
+        RelNode rows = join.copy(join.getTraitSet(), List.of(left, in(join.getRight())));
+        List<RexNode> columns = new ArrayList<>(Rels.columns(rows));
+        int own = Rels.width(join.getLeft());
+        Collections.rotate(columns.subList(own, columns.size()), own - Rels.width(left));
+        yield Rels.project(rows, columns);
+      }
       default -> {
         List<RelNode> inputs = operator.getInputs().stream().map(FailAfterJoins::in).toList();
-        yield new Pending(
-            inputs.isEmpty() ? operator : operator.copy(operator.getTraitSet(), inputs), List.of());
+        yield inputs.isEmpty() ? operator : operator.copy(operator.getTraitSet(), inputs);
       }
     };
   }
 
-  private static Pending filtered(Filter filter, Pending input, boolean belowJoin) {
-    List<RexNode> kept = new ArrayList<>(RelOptUtil.conjunctions(filter.getCondition()));
-    List<RexNode> guarded =
-        kept.stream()
-            .filter(part -> belowJoin && Guarded.is(part) && Harmless.canTry(part))
-            .toList();
-    if (guarded.isEmpty()) {
-      return new Pending(filter.copy(filter.getTraitSet(), List.of(input.rows)), input.checks);
-    }
-    kept.removeAll(guarded);
-    RexBuilder rex = Rels.rex(filter);
-    RexNode condition = RexUtil.composeConjunction(rex, guarded);
-    RelNode tried =
-        Rels.append(Rels.filter(input.rows, kept), List.of(rex.makeCall(Functions.TRY, condition)));
-    RexNode outcome = Rels.columns(tried).getLast();
-    RexNode failed = rex.makeCall(SqlStdOperatorTable.IS_NULL, outcome);
-    // Only a row that fails takes along what the condition reads, so a join holds no more.
-    List<RexNode> values = new ArrayList<>();
-    RexNode again =
-        condition.accept(
-            new RexShuttle() {
-              @Override
-              public RexNode visitInputRef(RexInputRef column) {
-                RexNode value =
-                    rex.makeCall(
-                        SqlStdOperatorTable.CASE,
-                        failed,
-                        column,
-                        rex.makeNullLiteral(column.getType()));
-                values.add(value);
-                return rex.makeInputRef(value.getType(), Rels.width(tried) + values.size() - 1);
-              }
-            });
-    RelNode rows =
-        Rels.filter(tried, List.of(rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, outcome)));
-    RexNode check = rex.makeCall(SqlStdOperatorTable.CASE, failed, again, rex.makeLiteral(true));
-    return new Pending(Rels.append(rows, values), Rels.concat(input.checks, List.of(check)));
+  private static List<RexNode> guardedIn(RexNode condition) {
+    return RelOptUtil.conjunctions(condition).stream()
+        .filter(part -> Guarded.is(part) && Harmless.canTry(part))
+        .toList();
   }
 
-  /** A row that only decides whether another has a partner must fail at once. */
-  private static Pending joined(Join join) {
+  /** The condition, but true where its guarded parts fail. */
+  private static RexNode lenient(RexNode condition, List<RexNode> guarded, RelNode rows) {
+    if (guarded.isEmpty()) {
+      return condition;
+    }
+    RexBuilder rex = Rels.rex(rows);
+    List<RexNode> parts = new ArrayList<>(RelOptUtil.conjunctions(condition));
+    parts.removeAll(guarded);
+    parts.add(Harmless.trueOrFailing(rex, Guarded.allTrue(rex, guarded)));
+    return RexUtil.composeConjunction(rex, parts);
+  }
+
+  private static RelNode noting(List<RexNode> guarded, RelNode rows) {
+    RexBuilder rex = Rels.rex(rows);
+    return guarded.isEmpty()
+        ? rows
+        : Rels.append(
+            rows, List.of(rex.makeCall(Functions.FAILURE, Guarded.allTrue(rex, guarded))));
+  }
+
+  /** A row that may decide whether another has a partner must fail as soon as it fits one. */
+  private static RelNode joined(Join join, boolean belowJoin) {
     JoinRelType type = join.getJoinType();
-    Pending left = side(join.getLeft(), !type.generatesNullsOnLeft());
-    Pending right = side(join.getRight(), type.projectsRight() && !type.generatesNullsOnRight());
+    RelNode left = pending(join.getLeft(), true);
+    RelNode right = pending(join.getRight(), true);
     int leftOwn = Rels.width(join.getLeft());
-    int leftAll = Rels.width(left.rows);
+    int leftAll = Rels.width(left);
+    List<RexNode> waiting = new ArrayList<>();
+    List<RexNode> due = new ArrayList<>();
+    (type.generatesNullsOnLeft() ? due : waiting).addAll(failures(join.getLeft(), left));
+    (type == JoinRelType.INNER || type == JoinRelType.RIGHT ? waiting : due)
+        .addAll(RexUtil.shift(failures(join.getRight(), right), leftAll));
+    List<RexNode> guarded =
+        belowJoin && type == JoinRelType.INNER ? guardedIn(join.getCondition()) : List.of();
+    RexNode condition =
+        RexUtil.shift(lenient(join.getCondition(), guarded, join), leftOwn, leftAll - leftOwn);
     RelNode rows =
-        join.copy(
-            join.getTraitSet(),
-            RexUtil.shift(join.getCondition(), leftOwn, leftAll - leftOwn),
-            left.rows,
-            right.rows,
-            type,
-            false);
-    int rightOwn = Rels.width(join) - leftOwn;
+        Rels.join(left, right, type, Rels.concat(List.of(condition), raising(due, join)));
     List<RexNode> all = Rels.columns(rows);
     List<RexNode> columns = new ArrayList<>(all.subList(0, leftOwn));
-    columns.addAll(all.subList(leftAll, leftAll + rightOwn));
-    columns.addAll(all.subList(leftOwn, leftAll));
-    columns.addAll(from(leftAll + rightOwn, rows));
-    return new Pending(
-        Rels.project(rows, columns),
-        Rels.concat(RexUtil.shift(left.checks, rightOwn), RexUtil.shift(right.checks, leftAll)));
+    columns.addAll(all.subList(leftAll, leftAll + Rels.width(join) - leftOwn));
+    return noting(guarded, Rels.project(rows, Rels.concat(columns, waiting)));
   }
 
-  private static Pending side(RelNode rows, boolean mayWait) {
-    return mayWait ? pending(rows, true) : new Pending(in(rows), List.of());
+  private static List<RexNode> failures(RelNode operator, RelNode pending) {
+    return Rels.columns(pending).subList(Rels.width(operator), Rels.width(pending));
   }
 
-  private static List<RexNode> from(int column, RelNode rows) {
-    return Rels.columns(rows).subList(column, Rels.width(rows));
+  private static List<RexNode> raising(List<RexNode> failures, RelNode rows) {
+    return failures.stream().map(failure -> Guarded.raise(Rels.rex(rows), failure)).toList();
   }
 }

@@ -3,13 +3,16 @@ package org.seqshard.query.sql.rewrite;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinInfo;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.util.mapping.IntPair;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.scan.Rewrite;
@@ -67,7 +70,10 @@ record FeedFromJoin(Slots slots, boolean samples) implements Rewrite {
   private static @Nullable RelNode smallSource(Lineage key) {
     RelNode rows = key.operator();
     if (!Rels.contains(rows, ScanRel.class::isInstance) && !Rels.isCorrelated(rows)) {
-      return Rels.project(neverFailing(rows), List.of(Rels.columns(rows).get(key.column())));
+      RelNode all = neverFailing(rows);
+      if (!Rels.contains(all, FeedFromJoin::hidesFailure)) {
+        return Rels.project(all, List.of(Rels.columns(rows).get(key.column())));
+      }
     }
     return key.sources().size() == 1 ? smallSource(key.sources().getFirst()) : null;
   }
@@ -79,11 +85,34 @@ record FeedFromJoin(Slots slots, boolean samples) implements Rewrite {
           Rels.filter(
               neverFailing(filter.getInput()),
               RelOptUtil.conjunctions(filter.getCondition()).stream()
-                  .map(part -> Guarded.is(part) ? Harmless.copy(filter.getInput(), part) : part)
+                  .map(
+                      part ->
+                          Guarded.is(Guarded.strict(part))
+                              ? Harmless.copy(filter.getInput(), part)
+                              : part)
                   .toList());
       case Project project when !project.containsOver() ->
           project.copy(project.getTraitSet(), List.of(neverFailing(project.getInput())));
+      case Join join when join.getJoinType() == JoinRelType.INNER -> ofInputs(join);
+      case Correlate join when join.getJoinType() == JoinRelType.INNER -> ofInputs(join);
       default -> rows;
     };
+  }
+
+  private static RelNode ofInputs(RelNode join) {
+    return join.copy(
+        join.getTraitSet(), join.getInputs().stream().map(FeedFromJoin::neverFailing).toList());
+  }
+
+  /** A value that stands in for a failure must not drop the rows that are to raise it. */
+  private static boolean hidesFailure(RelNode operator) {
+    var strict =
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall call) {
+            return Guarded.strict(call);
+          }
+        };
+    return !operator.accept(strict).equals(operator);
   }
 }

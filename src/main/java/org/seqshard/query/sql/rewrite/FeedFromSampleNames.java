@@ -3,15 +3,16 @@ package org.seqshard.query.sql.rewrite;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.BiRel;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.seqshard.query.sql.language.Functions;
-import org.seqshard.query.sql.scan.Rewrite;
 import org.seqshard.query.sql.scan.SmallTable;
 import org.seqshard.query.sql.scan.SmallTableRel;
 import org.seqshard.wire.Field;
@@ -19,9 +20,18 @@ import org.seqshard.wire.Field;
 /**
  * Decides any other condition on the sample alone, such as LIKE, once a sample and not once a row.
  */
-record FeedFromSampleNames(Slots slots) implements Rewrite {
-  @Override
-  public RelNode apply(RelNode operator) {
+record FeedFromSampleNames(Slots slots) {
+  /** Below a join, {@link FailAfterJoins} must see the conditions that are {@link Guarded}. */
+  RelNode in(RelNode operator, boolean belowJoin) {
+    boolean guards =
+        operator instanceof BiRel
+            || (belowJoin && (operator instanceof Filter || operator instanceof Project));
+    List<RelNode> inputs = operator.getInputs().stream().map(input -> in(input, guards)).toList();
+    return fed(
+        inputs.isEmpty() ? operator : operator.copy(operator.getTraitSet(), inputs), belowJoin);
+  }
+
+  private RelNode fed(RelNode operator, boolean belowJoin) {
     ScanView view = operator instanceof Filter ? ScanView.of(operator) : null;
     if (view == null) {
       return operator;
@@ -33,13 +43,15 @@ record FeedFromSampleNames(Slots slots) implements Rewrite {
         conjuncts.add(conjunct);
       } else if (Harmless.on(view.scan(), conjunct)) {
         conjuncts.add(fed(view, conjunct));
+      } else if (belowJoin && Guarded.is(conjunct)) {
+        conjuncts.add(fed(view, Harmless.copy(view.scan(), conjunct)));
+        conjuncts.add(conjunct);
       } else {
         fallible.add(conjunct);
       }
     }
     if (!fallible.isEmpty()) {
-      conjuncts.addAll(
-          fedWithCare(view, RexUtil.composeConjunction(Rels.rex(operator), fallible), conjuncts));
+      conjuncts.addAll(fedWithCare(view, Guarded.allTrue(Rels.rex(operator), fallible), conjuncts));
     }
     return new ScanView(view.scan(), conjuncts, view.projects()).toOperators();
   }

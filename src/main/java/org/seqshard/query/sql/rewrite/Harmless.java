@@ -56,9 +56,12 @@ final class Harmless {
           SqlLibraryOperators.SPLIT_PART,
           SqlLibraryOperators.STARTS_WITH);
 
-  /** A PAM belongs to its own search, and letters are fetched before the condition is tried. */
+  /**
+   * A PAM belongs to its own search, letters are fetched before the condition is tried, and a
+   * failure that has waited is due.
+   */
   private static final Set<SqlOperator> NEVER_TRIED =
-      Set.of(Functions.PAM3, Functions.PAM5, Functions.SEQUENCE_AT);
+      Set.of(Functions.PAM3, Functions.PAM5, Functions.SEQUENCE_AT, Functions.RAISE);
 
   private Harmless() {}
 
@@ -67,7 +70,7 @@ final class Harmless {
     if (!(expression instanceof RexCall call)) {
       return true;
     }
-    return call.getOperator().equals(Functions.TRY)
+    return Set.of(Functions.TRY, Functions.FAILURE).contains(call.getOperator())
         || (cannotFail(rows, call)
             && call.getOperands().stream().allMatch(operand -> on(rows, operand)));
   }
@@ -79,8 +82,12 @@ final class Harmless {
     }
     RexBuilder rex = Rels.rex(rows);
     return canTry(condition)
-        ? rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.TRY, condition))
+        ? trueOrFailing(rex, Guarded.strict(condition))
         : rex.makeLiteral(true);
+  }
+
+  static RexNode trueOrFailing(RexBuilder rex, RexNode condition) {
+    return rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.TRY, condition));
   }
 
   /** Whether {@link Functions#TRY} can take the condition. */

@@ -7,16 +7,19 @@ import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelCollation;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
-import org.jspecify.annotations.Nullable;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.query.sql.scan.OnceRel;
 
 /** What Calcite's rules may learn about an operator. */
@@ -30,15 +33,38 @@ public final class Metadata extends RelMetadataQuery {
   }
 
   /**
-   * Calcite multiplies a join's sides, though a FULL or anti join can give more, and then drops a
-   * DISTINCT that it takes to have at most one row.
+   * Calcite drops a DISTINCT, or groups no more, by what these three say. Its own answers are wrong
+   * for some joins and aggregates, so they give only what is plain to see.
    */
   @Override
-  public @Nullable Double getMaxRowCount(RelNode vertex) {
-    return vertex.stripped() instanceof Join join
-            && (join.getJoinType() == JoinRelType.FULL || join.getJoinType() == JoinRelType.ANTI)
-        ? Double.valueOf(Double.POSITIVE_INFINITY)
-        : super.getMaxRowCount(vertex);
+  public Double getMaxRowCount(RelNode vertex) {
+    return Rels.isTotal(vertex.stripped()) ? 1 : Double.POSITIVE_INFINITY;
+  }
+
+  @Override
+  public Double getMinRowCount(RelNode vertex) {
+    return Rels.isTotal(vertex.stripped()) ? 1.0 : 0.0;
+  }
+
+  @Override
+  public Boolean areColumnsUnique(RelNode vertex, ImmutableBitSet columns, boolean ignoreNulls) {
+    return switch (vertex.stripped()) {
+      case Aggregate groups ->
+          Aggregate.isSimple(groups)
+              && columns.contains(ImmutableBitSet.range(groups.getGroupCount()));
+      case Filter filter -> areColumnsUnique(filter.getInput(), columns, ignoreNulls);
+      case Project project ->
+          areColumnsUnique(
+              project.getInput(),
+              RelOptUtil.InputFinder.bits(
+                  columns.asList().stream()
+                      .map(project.getProjects()::get)
+                      .filter(RexInputRef.class::isInstance)
+                      .toList(),
+                  null),
+              ignoreNulls);
+      default -> false;
+    };
   }
 
   /** A join's keys carry only a {@link Harmless} copy of a condition to its other side. */
@@ -61,15 +87,16 @@ public final class Metadata extends RelMetadataQuery {
           RelOptPredicateList.EMPTY;
       case Join join -> {
         RelOptPredicateList known = super.getPulledUpPredicates(join);
+        // Calcite gives FALSE to the left side, even one that keeps its rows without a partner.
+        boolean keepsLeft =
+            join.getJoinType().generatesNullsOnRight() || join.getJoinType() == JoinRelType.ANTI;
         yield RelOptPredicateList.of(
             rex,
             known.pulledUpPredicates,
-            // Calcite also infers for the left of an anti join, which keeps rows that fail its
-            // keys.
-            join.getJoinType() == JoinRelType.ANTI
+            keepsLeft ? List.of() : harmless(join.getLeft(), known.leftInferredPredicates),
+            join.getJoinType().generatesNullsOnLeft()
                 ? List.of()
-                : harmless(join.getLeft(), known.leftInferredPredicates),
-            harmless(join.getRight(), known.rightInferredPredicates));
+                : harmless(join.getRight(), known.rightInferredPredicates));
       }
       default -> super.getPulledUpPredicates(operator);
     };

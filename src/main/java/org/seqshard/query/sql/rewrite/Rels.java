@@ -6,7 +6,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalJoin;
@@ -99,6 +101,13 @@ public final class Rels {
   /** The parts of an AND, with Calcite's range sets written out as comparisons. */
   static List<RexNode> conjuncts(RelNode operator, RexNode condition) {
     return RelOptUtil.conjunctions(RexUtil.expandSearch(rex(operator), null, condition));
+  }
+
+  /** Whether the query is an aggregate without keys, and so has exactly one row. */
+  static boolean isTotal(RelNode query) {
+    return query instanceof Project project
+        ? isTotal(project.getInput())
+        : query instanceof Aggregate total && total.getGroupCount() == 0;
   }
 
   /** Whether the operator reads a row of an enclosing query. */

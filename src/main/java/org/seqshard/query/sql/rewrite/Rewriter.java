@@ -36,8 +36,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
           CoreRules.JOIN_CONDITION_PUSH,
           CoreRules.FILTER_SORT_TRANSPOSE,
           CoreRules.FILTER_CORRELATE,
-          CoreRules.FILTER_AGGREGATE_TRANSPOSE,
-          CoreRules.FILTER_SET_OP_TRANSPOSE,
+          new FilterBeforeMerging(),
           // A condition that is never true has lost its motifs, and empties just one side.
           PruneEmptyRules.JOIN_LEFT_INSTANCE,
           PruneEmptyRules.JOIN_RIGHT_INSTANCE);
@@ -102,7 +101,7 @@ public record Rewriter(Slots slots, boolean pushdown) {
     }
     plan = apply(plan, TO_SUMS_AND_COUNTS);
     if (pushdown) {
-      plan = everywhere(plan, new FeedFromSampleNames(slots));
+      plan = new FeedFromSampleNames(slots).in(plan, false);
     }
     return everywhere(plan, new PushFilter(slots, !pushdown), new RefuseUnpushed());
   }
@@ -131,7 +130,9 @@ public record Rewriter(Slots slots, boolean pushdown) {
   private RelNode lowerFilters(RelNode plan) {
     RelNode implied =
         everywhere(
-            apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS), new ImplyFromOr());
+            apply(apply(plan, LOWER_FILTERS), IMPLY_FILTERS, MAX_IMPLICATIONS),
+            new ImplyFromOr(),
+            FilterBeforeMerging.COPY_GUARDED);
     RelNode keyed = apply(apply(implied, LOWER_FILTERS), List.of(CoreRules.JOIN_PUSH_EXPRESSIONS));
     return apply(everywhere(keyed, new FeedFromJoin(slots, pushdown)), LOWER_FILTERS);
   }

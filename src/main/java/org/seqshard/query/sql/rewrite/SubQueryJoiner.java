@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
-import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
@@ -101,11 +100,7 @@ final class SubQueryJoiner extends RexShuttle {
   }
 
   private static RelNode onlyValue(RelNode query) {
-    RelNode top = query;
-    while (top instanceof Project project) {
-      top = project.getInput();
-    }
-    if (top instanceof Aggregate total && total.getGroupCount() == 0) {
+    if (Rels.isTotal(query)) {
       return query;
     }
     RelBuilder builder = Rels.builder(query);

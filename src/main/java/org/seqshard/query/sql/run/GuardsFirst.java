@@ -1,7 +1,6 @@
 package org.seqshard.query.sql.run;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
@@ -38,7 +37,8 @@ final class GuardsFirst implements Rewrite {
           }
         };
     if (operator instanceof Filter filter) {
-      RexNode condition = allTrue(rex, inner.apply(RelOptUtil.conjunctions(filter.getCondition())));
+      RexNode condition =
+          Guarded.allTrue(rex, inner.apply(RelOptUtil.conjunctions(filter.getCondition())));
       return Rels.filter(filter.getInput(), List.of(condition));
     }
     if (operator instanceof Join join) {
@@ -49,7 +49,7 @@ final class GuardsFirst implements Rewrite {
         List<RexNode> others =
             parts.stream().filter(part -> !LowerStandardCalls.isKeyOf(join, part)).toList();
         parts.removeAll(others);
-        parts.add(allTrue(rex, others));
+        parts.add(Guarded.allTrue(rex, others));
       }
       return join.copy(
           join.getTraitSet(),
@@ -60,24 +60,6 @@ final class GuardsFirst implements Rewrite {
           false);
     }
     return operator.accept(inner);
-  }
-
-  private static List<RexNode> inOrder(List<RexNode> parts) {
-    return parts.stream().sorted(Comparator.comparing(Guarded::is)).toList();
-  }
-
-  /** For where NULL is as good as false. */
-  private static RexNode allTrue(RexBuilder rex, List<RexNode> conjuncts) {
-    if (conjuncts.size() < 2) {
-      return RexUtil.composeConjunction(rex, conjuncts);
-    }
-    List<RexNode> cases = new ArrayList<>();
-    for (RexNode conjunct : inOrder(conjuncts)) {
-      cases.add(rex.makeCall(SqlStdOperatorTable.IS_NOT_TRUE, conjunct));
-      cases.add(rex.makeLiteral(false));
-    }
-    cases.add(rex.makeLiteral(true));
-    return rex.makeCall(SqlStdOperatorTable.CASE, cases);
   }
 
   /** A guarded part is not repeated, so nesting cannot double the expression at each level. */

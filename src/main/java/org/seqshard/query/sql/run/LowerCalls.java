@@ -41,6 +41,8 @@ final class LowerCalls implements Rewrite {
           "in",
           Functions.HELD_TRACK,
           "heldTrack",
+          Functions.RAISE,
+          "raise",
           Functions.REVCOMP,
           "revcomp");
   private static final Map<SqlTypeName, String> CASTS =
@@ -126,7 +128,18 @@ final class LowerCalls implements Rewrite {
         return RexUtil.composeConjunction(rex, tests);
       }
       if (operator.equals(Functions.TRY)) {
-        return TriedCondition.call(rex, call);
+        return TriedValue.call(rex, type, "tried", operands.getFirst());
+      }
+      if (operator.equals(Functions.FAILURE)) {
+        return TriedValue.call(rex, type, "failure", operands.getFirst());
+      }
+      if (operator.equals(Functions.OR_ANYTHING)) {
+        RexNode value = operands.getFirst();
+        RexNode failure =
+            visitCall((RexCall) rex.makeCall(Functions.FAILURE, original.getOperands()));
+        RexNode works = rex.makeCall(SqlStdOperatorTable.IS_NULL, failure);
+        return rex.makeCall(
+            type, SqlStdOperatorTable.CASE, List.of(works, value, rex.makeZeroLiteral(type)));
       }
       if (operator.equals(Functions.SEQUENCE_AT)) {
         return call(type, "sequenceAt", LowerSequences.stretch(rex, call));

@@ -26,8 +26,8 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.validate.SqlUserDefinedFunction;
 
 /**
- * Generates a call to a method of {@link RowFunctions}, {@link Casts}, {@link Numbers} or {@link
- * Texts}, or null if any operand is null.
+ * Generates a call to a method of {@link RowFunctions}, {@link Casts}, {@link Numbers}, {@link
+ * Texts} or {@link Faults}, or null if any operand is null.
  */
 record RowFunction(Method method) implements ImplementableFunction {
   static RexNode call(RexBuilder rex, RelDataType type, String name, List<RexNode> operands) {
@@ -36,7 +36,7 @@ record RowFunction(Method method) implements ImplementableFunction {
       return rex.makeNullLiteral(type);
     }
     Method method =
-        Stream.of(RowFunctions.class, Casts.class, Numbers.class, Texts.class)
+        Stream.of(RowFunctions.class, Casts.class, Numbers.class, Texts.class, Faults.class)
             .flatMap(functions -> Stream.of(functions.getMethods()))
             .filter(m -> m.getName().equals(name))
             .collect(MoreCollectors.onlyElement());

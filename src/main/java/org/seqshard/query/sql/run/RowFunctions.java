@@ -5,8 +5,6 @@ import com.google.common.math.LongMath;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.DataContext;
-import org.apache.calcite.linq4j.function.Function1;
-import org.apache.calcite.runtime.CalciteException;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Locus;
@@ -29,9 +27,6 @@ public final class RowFunctions {
 
   /** Nested calls could otherwise multiply a text's length without end. */
   private static final int MAX_BUILT_CHARS = 8192;
-
-  private static final Set<ErrorCode> FAULTS_OF_VALUES =
-      Set.of(ErrorCode.BAD_QUERY, ErrorCode.UNKNOWN_NAME, ErrorCode.TOO_LARGE);
 
   private RowFunctions() {}
 
@@ -125,20 +120,6 @@ public final class RowFunctions {
       throw new SeqshardException(ErrorCode.BAD_QUERY, SEVERAL_ROWS);
     }
     return true;
-  }
-
-  /** Null if the row's values make the condition fail. Other failures might not come again. */
-  public static @Nullable Boolean tried(Function1<Object, Boolean> condition, Object row) {
-    try {
-      return condition.apply(row);
-    } catch (SeqshardException e) {
-      if (!FAULTS_OF_VALUES.contains(e.code())) {
-        throw e;
-      }
-      return null;
-    } catch (ArithmeticException | IllegalArgumentException | CalciteException _) {
-      return null;
-    }
   }
 
   public static double oneZero(double value) {

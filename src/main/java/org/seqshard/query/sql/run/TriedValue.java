@@ -2,6 +2,7 @@ package org.seqshard.query.sql.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.DataContext;
 import org.apache.calcite.adapter.enumerable.CallImplementor;
 import org.apache.calcite.adapter.enumerable.EnumUtils;
 import org.apache.calcite.adapter.enumerable.NullPolicy;
@@ -15,7 +16,6 @@ import org.apache.calcite.linq4j.tree.Expressions;
 import org.apache.calcite.linq4j.tree.ParameterExpression;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
-import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexFieldAccess;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
@@ -25,16 +25,16 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.schema.FunctionParameter;
 import org.apache.calcite.schema.ImplementableFunction;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
-import org.seqshard.query.sql.language.Functions;
 
 /**
- * Generates {@link Functions#TRY}. Calcite works out a call's operands before the call, so the
- * condition becomes a function of its own, and the columns that it reads become the operands.
+ * Generates a call to a method of {@link Faults} that catches a value's failure. Calcite works out
+ * a call's operands before the call, so the value becomes a function of its own, and the columns
+ * that it reads become the operands.
  */
-record TriedCondition(JavaTypeFactory types, RexProgram condition)
+record TriedValue(JavaTypeFactory types, String method, RexProgram value)
     implements ImplementableFunction {
-  /** The call's condition must have been lowered. */
-  static RexNode call(RexBuilder rex, RexCall call) {
+  /** The value must have been lowered. */
+  static RexNode call(RexBuilder rex, RelDataType type, String method, RexNode value) {
     List<RexNode> read = new ArrayList<>();
     var toCells =
         new RexShuttle() {
@@ -53,13 +53,13 @@ record TriedCondition(JavaTypeFactory types, RexProgram condition)
             return rex.makeInputRef(column.getType(), read.size() - 1);
           }
         };
-    RexNode ofCells = call.getOperands().getFirst().accept(toCells);
+    RexNode ofCells = value.accept(toCells);
     var types = (JavaTypeFactory) rex.getTypeFactory();
     RelDataType cells = RexUtil.createStructType(types, read);
-    var program = RexProgram.create(cells, rex.identityProjects(cells), ofCells, cells, rex);
+    var program = RexProgram.create(cells, List.of(ofCells), null, (List<String>) null, rex);
     // Calcite takes functions of one name for the same.
-    String name = "try " + ofCells;
-    return RowFunction.call(rex, call.getType(), name, new TriedCondition(types, program), read);
+    String name = method + " " + ofCells;
+    return RowFunction.call(rex, type, name, new TriedValue(types, method, program), read);
   }
 
   @Override
@@ -75,15 +75,22 @@ record TriedCondition(JavaTypeFactory types, RexProgram condition)
         (_, index, _) ->
             EnumUtils.convert(
                 Expressions.arrayIndex(cells, Expressions.constant(index)),
-                types.getJavaClass(
-                    condition.getInputRowType().getFieldList().get(index).getType()));
-    Expression holds =
-        RexToLixTranslator.translateCondition(
-            condition, types, body, cell, null, SqlConformanceEnum.DEFAULT, false);
-    body.add(Expressions.return_(null, Expressions.box(holds)));
+                types.getJavaClass(value.getInputRowType().getFieldList().get(index).getType()));
+    List<Expression> result =
+        RexToLixTranslator.translateProjects(
+            value,
+            types,
+            SqlConformanceEnum.DEFAULT,
+            body,
+            null,
+            null,
+            DataContext.ROOT,
+            cell,
+            null);
+    body.add(Expressions.return_(null, Expressions.box(result.getFirst())));
     return Expressions.call(
-        RowFunctions.class,
-        "tried",
+        Faults.class,
+        method,
         Expressions.lambda(Function1.class, body.toBlock(), row),
         Expressions.newArrayInit(Object.class, read.stream().map(Expressions::box).toList()));
   }
