@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -55,27 +54,29 @@ public final class LocalCluster implements AutoCloseable {
     try (var client = new Client(layout.urls().subList(0, count), folder.token())) {
       var readiness = new Readiness(client);
       List<NodeProcess> started = new ArrayList<>();
-      Optional<NodeProcess> recovering =
-          recover ? toRecover(nodes, layout, readiness) : Optional.empty();
+      List<NodeProcess> recovering = recover ? toRecover(nodes, layout, readiness) : List.of();
       for (NodeProcess node : nodes) {
-        if (node.running().isEmpty() && !recovering.equals(Optional.of(node))) {
+        if (node.running().isEmpty() && recovering.indexOf(node) != 0) {
           // A hundred JVMs that start at once starve the nodes that they are to join.
           int wave = Math.max(4, CORES / 2);
           if (started.size() >= wave) {
-            await(started.get(started.size() - wave), layout, readiness::listens);
+            await(started.get(started.size() - wave), layout, readiness::listens, recover);
           }
           start(node, layout, founding(node, layout, settings));
           started.add(node);
         }
       }
-      if (recovering.isPresent()) {
-        NodeProcess last = recovering.get();
+      for (NodeProcess last : recovering) {
         recover(last, nodes, layout, readiness, founding(last, layout, settings));
+        await(last, layout, readiness::serves, true);
+        if (last.running().isPresent()) {
+          break;
+        }
       }
-      await(nodes.getFirst(), layout, readiness::serves);
+      await(nodes.getFirst(), layout, readiness::serves, false);
       folder.save(layout.asFounded());
       for (NodeProcess node : nodes) {
-        await(node, layout, readiness::serves);
+        await(node, layout, readiness::serves, false);
       }
     }
   }
@@ -87,8 +88,8 @@ public final class LocalCluster implements AutoCloseable {
         : List.of();
   }
 
-  /** One that has run and does not serve. A stopped one is preferred, as it needs no restart. */
-  private static Optional<NodeProcess> toRecover(
+  /** Those that have run and do not serve. Stopped ones come first, as they need no restart. */
+  private static List<NodeProcess> toRecover(
       List<NodeProcess> nodes, LocalLayout layout, Readiness readiness) {
     return nodes.stream()
         .filter(node -> Files.exists(node.folder()))
@@ -96,7 +97,7 @@ public final class LocalCluster implements AutoCloseable {
         .filter(
             node ->
                 node.running().isEmpty() || !readiness.serves(layout.addresses(node.index()).url()))
-        .findFirst();
+        .toList();
   }
 
   /** The node gives up all that it cannot reach, so it starts last, and is told of every other. */
@@ -111,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
     more.add("--recover");
     for (NodeProcess other : nodes) {
       if (!other.equals(last)) {
-        await(other, layout, readiness::listens);
+        await(other, layout, readiness::listens, true);
         more.add("--join=" + layout.addresses(other.index()).name());
       }
     }
@@ -176,11 +177,12 @@ public final class LocalCluster implements AutoCloseable {
     Patience.await(Duration.ofSeconds(2), () -> node.running().isPresent());
   }
 
-  private static void await(NodeProcess node, LocalLayout layout, Predicate<URI> stage)
+  private static void await(
+      NodeProcess node, LocalLayout layout, Predicate<URI> stage, boolean mayStop)
       throws IOException {
     URI url = layout.addresses(node.index()).url();
     boolean reached = Patience.await(STARTING, () -> stage.test(url) || node.running().isEmpty());
-    if (!reached || node.running().isEmpty()) {
+    if (!reached || (!mayStop && node.running().isEmpty())) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
           "Node %d %s. The end of %s:%n%s"
@@ -246,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
           stop(List.of(node));
           Ports.requireFree(layout.addresses(node.index()).peerPort());
           start(node, layout, List.of());
-          await(node, layout, new Readiness(client)::serves);
+          await(node, layout, new Readiness(client)::serves, false);
           afterEach.accept(node.index());
         }
       }

@@ -10,23 +10,51 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ChildJvm;
 import org.seqshard.common.Disk;
 import org.seqshard.tools.cli.Main;
+import org.seqshard.tools.client.Client;
 
 class LocalClusterTest {
   @TempDir Path home;
 
   /** In a process of its own, which notes the cluster as the last one in this home. */
+  private int tryUp(Path dir, String option) throws IOException, InterruptedException {
+    return ChildJvm.start("-Duser.home=" + home, Main.class, "up", "--dir=" + dir, option)
+        .waitFor();
+  }
+
   private void up(Path dir, String option) throws IOException, InterruptedException {
-    assertEquals(
-        0,
-        ChildJvm.start("-Duser.home=" + home, Main.class, "up", "--dir=" + dir, option).waitFor());
+    assertEquals(0, tryUp(dir, option));
   }
 
   private static void down(Path dir) throws IOException {
     try (var cluster = new LocalCluster(new ClusterFolder(dir))) {
       cluster.down();
+    }
+  }
+
+  /** The first is the one that would be given the flag. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void recoveryGoesOnWithoutANodeThatCannotStart(int broken, @TempDir Path dir)
+      throws IOException, InterruptedException {
+    try {
+      up(dir, "--port=" + Ports.freeBlock(12));
+      down(dir);
+      Disk.delete(dir.resolve("node-" + broken));
+      Files.createFile(dir.resolve("node-" + broken));
+
+      assertEquals(4, tryUp(dir, "--recover"));
+
+      var folder = new ClusterFolder(dir);
+      try (var client = new Client(folder.urls(), folder.token())) {
+        assertEquals(0, client.versions().versions().getLast().version());
+      }
+    } finally {
+      down(dir);
     }
   }
 
