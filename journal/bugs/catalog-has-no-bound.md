@@ -11,7 +11,7 @@ An independent model-run tester of the operator's tools found it, as the cause o
 **Fix.** `Room` has the bounds, which hold under the newest rules only.
 
 - Past 256 MiB of records, the oldest versions that are not pinned end.
-- A load or an edit is refused if it makes the records grow past 384 MiB. That is 10,000 samples with the longest description, 170 MB, and a pinned earlier state of each. A removal, a purge, a restore and an edit that shortens always pass.
+- A load or an edit is refused if it makes the records grow past 384 MiB. That is 10,000 samples with the longest description, 170 MB, and a pinned earlier state of each. A removal, a purge, a restore and an edit that shortens always pass, unless a pin keeps the longer record beside the new one.
 - There are at most 100,000 pins and as many users. Of revoked users the last 100,000 are remembered.
 
 **Tries.** One bound of 256 MiB would have refused to retag 9,000 such samples beside a pin. Weighing records by their heap would have refused cohorts with many short attributes, which work today.

@@ -50,7 +50,7 @@ final class Room {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
           ("The samples' descriptions, in the newest and the pinned versions, would take more than"
-                  + " the catalog's %d MiB. Unpin a version, remove samples or shorten attributes.")
+                  + " the catalog's %d MiB. Unpin a version, or remove or shorten what no pin shows.")
               .formatted(MOST_BYTES >> 20));
     }
   }

@@ -38,11 +38,12 @@ public final class CheckedFile {
       var in = new BufferedInputStream(Channels.newInputStream(file));
       long length = Math.max(0, file.size() - Integer.BYTES);
       var summed = new HashingInputStream(Hashing.crc32c(), ByteStreams.limit(in, length));
-      T message = parser.parseFrom(summed);
+      // A pass of its own, since a parser may skip bytes, which are then not summed.
+      ByteStreams.exhaust(summed);
       if (!Arrays.equals(summed.hash().asBytes(), in.readAllBytes())) {
         throw new IOException(path + " is damaged: its checksum is wrong.");
       }
-      return message;
+      return parser.parseFrom(ByteStreams.limit(Channels.newInputStream(file.position(0)), length));
     } catch (InvalidProtocolBufferException e) {
       throw new IOException(path + " is damaged: " + e.getMessage(), e);
     }

@@ -1,6 +1,8 @@
 package org.seqshard.cluster.catalog.raft;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +23,7 @@ import org.seqshard.cluster.catalog.Rules;
 import org.seqshard.common.Disk;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.LedgerImage;
+import org.seqshard.wire.LedgerVersion;
 import org.seqshard.wire.Remains;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,10 @@ public final class SeatFolders {
   private static final Logger LOG = LoggerFactory.getLogger(SeatFolders.class);
 
   private static final Remains NONE = Remains.getDefaultInstance();
+
+  /** The heap may have no room for a second catalog. */
+  private static final Parser<LedgerVersion> VERSION_ALONE =
+      DiscardUnknownFieldsParser.wrap(LedgerVersion.parser());
 
   /** Seats that fail before they have caught up must not pile up. */
   private static final int EARLIER_KEPT = 2;
@@ -186,7 +193,7 @@ public final class SeatFolders {
       for (Path folder : folders()) {
         for (Path snapshot : snapshots(folder)) {
           versions.add(
-              CheckedFile.read(snapshot, LedgerImage.parser()).getCatalog().getHead().getVersion());
+              CheckedFile.read(snapshot, VERSION_ALONE).getCatalog().getHead().getVersion());
         }
         if (!LogSegments.read(files(folder), e -> versionBuiltOn(e).ifPresent(versions::add))) {
           // Damage hides what follows it, until that is erased too.

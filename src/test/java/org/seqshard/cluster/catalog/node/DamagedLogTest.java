@@ -65,6 +65,23 @@ class DamagedLogTest {
   }
 
   @Test
+  void damagedSnapshotMayHoldPurgedRecords() throws IOException {
+    try (var nodes = Nodes.withOneCopy(root, 1)) {
+      nodes.commit(0);
+    }
+    var seats = new SeatFolders(root.resolve("node-0/seats"));
+    assertFalse(seats.holdRecordsBefore(0));
+    try (var paths = Files.walk(root)) {
+      flip(
+          paths.filter(p -> p.toString().matches(".*snapshot[._\\d]+")).collect(onlyElement()),
+          40,
+          1);
+    }
+
+    assertTrue(seats.holdRecordsBefore(0));
+  }
+
+  @Test
   void everyDamagedByteIsNoticed() throws IOException {
     try (var nodes = Nodes.withOneCopy(root, 1)) {
       nodes.commit(0);
