@@ -104,6 +104,7 @@ public final class Node implements Closeable {
     store = FileStore.durable(folder.resolve("files"));
     catalog = new ClusterCatalog(setup.catalogConfig(), peers, store::has);
     parts.register(catalog::close);
+    store.keepFree(catalog::roomToRestart);
 
     var shard = new ShardService(store, peers.health());
     parts.register(shard::close);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Chores;
@@ -49,6 +50,8 @@ public final class FileStore {
   private final DiskCheck diskCheck;
   private final Map<String, Opening> openings = new ConcurrentHashMap<>();
   private final List<Runnable> releases = new CopyOnWriteArrayList<>();
+
+  private volatile LongSupplier keptFree = () -> 0;
 
   /** A file's mappings, two at most, which all its readers share. */
   private static final class Opening {
@@ -105,6 +108,11 @@ public final class FileStore {
     }
   }
 
+  /** From now on no file gets its name if that leaves the disk fewer free bytes. */
+  public void keepFree(LongSupplier bytes) {
+    keptFree = bytes;
+  }
+
   public Path folder() {
     return folder;
   }
@@ -120,7 +128,7 @@ public final class FileStore {
 
   /** Takes a copy of another store's {@link StoredFile#whole} file. */
   public PendingFile receive() {
-    return new PendingFile(folder, durable);
+    return new PendingFile(folder, durable, keptFree);
   }
 
   /** The file, checked. Throws UNAVAILABLE if it is absent or damaged. */

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Raw bytes on their way to becoming a stored file. Closing it unpublished leaves nothing. */
@@ -22,12 +23,14 @@ public final class PendingFile implements AutoCloseable {
 
   private final Path folder;
   private final @Nullable FolderSync durable;
+  private final LongSupplier keptFree;
   private final Path path;
   private final FileChannel channel;
   private final Hasher digest = FileFormat.DIGEST.newHasher();
 
   /** Without a FolderSync, nothing is synced. */
-  PendingFile(Path folder, @Nullable FolderSync durable) {
+  PendingFile(Path folder, @Nullable FolderSync durable, LongSupplier keptFree) {
+    this.keptFree = keptFree;
     this.folder = folder;
     this.durable = durable;
     try {
@@ -68,6 +71,7 @@ public final class PendingFile implements AutoCloseable {
       Files.setLastModifiedTime(path, FileTime.from(Instant.now().minusSeconds(1)));
       if (durable != null) {
         channel.force(true);
+        requireRoomLeft(name);
         durable.expect(name);
       }
       Files.move(path, folder.resolve(name), ATOMIC_MOVE);
@@ -80,6 +84,15 @@ public final class PendingFile implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     return name;
+  }
+
+  /** A file that takes the place of its damaged copy needs none. */
+  private void requireRoomLeft(String name) throws IOException {
+    long kept = keptFree.getAsLong();
+    if (folder.toFile().getUsableSpace() < kept && !Files.exists(folder.resolve(name))) {
+      throw new IOException(
+          "No space left on device, beyond the %d MB that the catalog needs".formatted(kept >> 20));
+    }
   }
 
   @Override

@@ -46,6 +46,20 @@ class FileStoreTest {
   }
 
   @Test
+  void fileThatWouldTakeTheRoomKeptFreeLeavesNothingUnlessItReplacesOne() throws IOException {
+    var store = FileStore.durable(folder);
+    store.keepFree(() -> Long.MAX_VALUE);
+    assertThrows(UncheckedIOException.class, () -> write(store));
+    try (var left = Files.list(folder)) {
+      assertEquals(0, left.count());
+    }
+
+    FileRef ref = write(FileStore.durable(folder));
+
+    assertEquals(ref, write(store));
+  }
+
+  @Test
   void finishedFileIsReadBackAfterRestartAndOnlyByItsOwner() throws IOException {
     FileRef ref = write(FileStore.durable(folder));
 

@@ -194,6 +194,15 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     return history.reach(1).completeOnTimeout(false, SEED_WAIT.toMillis(), MILLISECONDS).join();
   }
 
+  /**
+   * The free bytes without which this node could not take a seat after a restart of everything.
+   * Nothing could then delete a file, since that needs the catalog.
+   */
+  public long roomToRestart() {
+    // A snapshot and the saved state are written beside those that they replace.
+    return Seat.LEAST_FREE_BYTES + 2L * (Seat.SEGMENT_BYTES + folder.stateBytes());
+  }
+
   boolean votes() {
     return voter.seat().filter(Seat::isAdmitted).isPresent();
   }

@@ -102,6 +102,10 @@ final class NodeFolder {
     return Optional.empty();
   }
 
+  long stateBytes() {
+    return folder.resolve("state").toFile().length();
+  }
+
   /** The version of the state that this run last saved. Any thread may ask. */
   long savedVersion() {
     return savedVersion;

@@ -31,7 +31,8 @@ final class RatisSettings {
     var properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
     // A node with a full disk declines its seat, and another is asked.
-    RaftServerConfigKeys.setStorageFreeSpaceMin(properties, SizeInBytes.valueOf("16MB"));
+    RaftServerConfigKeys.setStorageFreeSpaceMin(
+        properties, SizeInBytes.valueOf(Seat.LEAST_FREE_BYTES));
 
     long election = LONGEST_ELECTION_TIMEOUT.toMillis();
     Rpc.setTimeoutMin(properties, millis(election / 2));

@@ -47,6 +47,9 @@ public final class Seat implements AutoCloseable {
   /** The log is deleted a segment at a time, and a segment ends once it is this long. */
   public static final int SEGMENT_BYTES = 1 << 20;
 
+  /** With less on its disk, a node takes no seat. */
+  public static final long LEAST_FREE_BYTES = 16 << 20;
+
   private static final int SNAPSHOT_MILLIS = 10_000;
 
   private final SeatRecord self;
