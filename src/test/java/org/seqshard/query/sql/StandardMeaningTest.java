@@ -60,6 +60,32 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  /** The column is given another type only once its own rows are chosen. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          (SELECT chrom_end AS e FROM regions ORDER BY e DESC LIMIT 2) UNION ALL SELECT 'all' => 10; 30; all
+          SELECT 'all', 0 UNION (SELECT chrom_end, count(*) FROM regions GROUP BY 1 ORDER BY 1 NULLS FIRST LIMIT 1) => 4 1; all 0
+          (SELECT DISTINCT chrom_end AS e FROM regions ORDER BY e LIMIT 1) UNION SELECT 'all' => 4; all
+          (SELECT sum(chrom_end) AS n FROM regions GROUP BY sample ORDER BY n LIMIT 1) UNION SELECT 'all' => 4; all
+          (SELECT * FROM (SELECT chrom_end FROM regions) ORDER BY 1 LIMIT 1) UNION SELECT 'all' => 4; all
+          (SELECT chrom_end FROM regions UNION SELECT 5 ORDER BY 1 LIMIT 2) UNION SELECT 'all' => 4; 5; all
+          (WITH t AS (SELECT * FROM regions) SELECT chrom_end AS e, 7 FROM t ORDER BY 2, e LIMIT 1) UNION SELECT 'a', 'b' => 4 7; a b
+          (SELECT (SELECT max(chrom_end) FROM regions r WHERE r.sample = s.sample) AS e FROM samples s ORDER BY e LIMIT 1) UNION SELECT 'all' => 4; all
+          (SELECT 3 * rank() OVER (ORDER BY chrom_end) AS r FROM regions ORDER BY r LIMIT 1) UNION SELECT 'all' => 3; all
+          (SELECT 7 FROM regions ORDER BY 1 LIMIT 1) UNION ALL SELECT 'all' => 7; all
+          (SELECT -chrom_end AS chrom_end FROM regions ORDER BY chrom_end LIMIT 1) UNION SELECT 'all' => -30; all
+          (SELECT chrom_end AS e FROM regions ORDER BY e / 10, e DESC LIMIT 1) UNION SELECT 0.5 => 0.5; 9.0
+          SELECT 9.0 IN (SELECT chrom_end AS e FROM regions ORDER BY e / 10, e DESC LIMIT 1) => true
+          SELECT 9.0 <= ALL (SELECT chrom_end AS e FROM regions ORDER BY e / 10, e DESC LIMIT 1) => true
+          """)
+  void branchSortsItsOwnValues(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
   /** Calcite would work out something untrue about the rows, and drop a step for it. */
   @ParameterizedTest
   @CsvSource(
@@ -453,6 +479,9 @@ class StandardMeaningTest {
           SELECT sample FROM regions r GROUP BY sample HAVING count(*) > (SELECT count(*) FROM matches m WHERE m.sample = r.sample AND motif = 'GAATTC') AND count(*) > (SELECT contigs FROM samples s WHERE s.sample = r.sample) => A
           SELECT nullif((SELECT count(*) FROM regions r WHERE r.sample = s.sample AND EXISTS (SELECT 1 FROM regions q WHERE q.sample = s.sample AND q.name = r.name)), 0) FROM samples s => 3; null
           SELECT DISTINCT x FROM (SELECT 'A' AS x FROM samples WHERE contigs IN (SELECT 1) INTERSECT SELECT sample FROM samples WHERE EXISTS (SELECT 1 FROM regions)) => A
+          SELECT count(*) FROM samples a NATURAL JOIN samples b => 2
+          SELECT count(*), count(b.track) FROM regions a NATURAL LEFT JOIN regions b => 4 0
+          SELECT count(*) FROM samples WHERE (sample, tags, tracks, contigs, bases, version, attributes) IN (SELECT sample, tracks, tracks, contigs, bases, version, attributes FROM samples) => 0
           SELECT rank() OVER (ORDER BY 1), count(*) FROM samples => 1 2
           SELECT row_number() OVER (ORDER BY (SELECT NULL)) FROM samples => 1; 2
           SELECT max(k) OVER () FROM (SELECT NULL::text AS k FROM samples) => null; null

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.run;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import org.apache.calcite.adapter.enumerable.EnumerableRules;
 import org.apache.calcite.adapter.enumerable.EnumerableSort;
 import org.apache.calcite.linq4j.Linq4j;
 import org.apache.calcite.plan.RelOptRule;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.convert.ConverterRule;
 import org.apache.calcite.rel.core.Aggregate;
@@ -28,12 +30,15 @@ import org.apache.calcite.rel.core.Values;
 import org.apache.calcite.rel.core.Window;
 import org.apache.calcite.rel.rules.CoreRules;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgram;
 import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.rewrite.Rels;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.ScanRel;
@@ -48,6 +53,9 @@ public final class Compiler {
 
   /** A few exact sums. */
   private static final int STATISTIC_BYTES = 512;
+
+  /** Calcite has a class for each length of key up to this one. */
+  private static final int SHORT_KEY_COLUMNS = 6;
 
   private Compiler() {}
 
@@ -104,7 +112,7 @@ public final class Compiler {
           EnumerableHashJoin.create(
               passing(inputs.get(0)),
               keeping("A join", inputs.get(1)),
-              checkingEachPair(join),
+              checkingEachPair(withKeysThatCompile(join)),
               join.getVariablesSet(),
               join.getJoinType());
       case Aggregate groups ->
@@ -133,6 +141,27 @@ public final class Compiler {
       case Values _ -> convert(EnumerableRules.ENUMERABLE_VALUES_RULE, operator, inputs);
       default -> throw new UnsupportedOperationException(operator.getRelTypeName());
     };
+  }
+
+  /** Calcite's code for a long key takes no list or map, so those are compared pair by pair. */
+  private static Join withKeysThatCompile(Join join) {
+    if (join.analyzeCondition().leftKeys.size() <= SHORT_KEY_COLUMNS) {
+      return join;
+    }
+    RexBuilder rex = Rels.rex(join);
+    List<RexNode> parts = new ArrayList<>(RelOptUtil.conjunctions(join.getCondition()));
+    parts.replaceAll(
+        part ->
+            (part instanceof RexCall key && key.getOperands().stream().anyMatch(Rels::isCollection))
+                ? rex.makeCall(SqlStdOperatorTable.IS_TRUE, part)
+                : part);
+    return join.copy(
+        join.getTraitSet(),
+        RexUtil.composeConjunction(rex, parts),
+        join.getLeft(),
+        join.getRight(),
+        join.getJoinType(),
+        false);
   }
 
   private static RexNode checkingEachPair(Join join) {
