@@ -1,9 +1,7 @@
 package org.seqshard.query.sql.language;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.plan.ConventionTraitDef;
@@ -15,13 +13,8 @@ import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlFunction;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
@@ -74,7 +67,7 @@ public final class Frontend {
       MixedValues.check(validator, query);
       var converter = new Converter(validator, tables, cluster);
       RelRoot root = converter.convertQuery(query, false, true);
-      return new Statement(explain, root.project(), converter.selects(), headings(root, query));
+      return new Statement(explain, root.project(), converter.selects(), headings(root));
     } catch (SqlParseException e) {
       throw errors.of(e);
     } catch (CalciteContextException e) {
@@ -99,49 +92,23 @@ public final class Frontend {
   }
 
   /** Names are made distinct, for the sake of JSON objects and data frames. */
-  private static List<Heading> headings(RelRoot root, SqlNode query) {
+  private static List<Heading> headings(RelRoot root) {
     List<Heading> headings = new ArrayList<>();
-    Set<String> taken = new HashSet<>();
-    Set<String> givenNames = Set.copyOf(root.validatedRowType.getFieldNames());
+    var names = new DistinctNames(root.validatedRowType.getFieldNames());
     for (RelDataTypeField field : root.validatedRowType.getFieldList()) {
-      String base =
+      String name =
           SqlUtil.isGeneratedAlias(field.getName())
-              ? nameOf(query, field.getIndex())
-              : field.getName();
-      boolean given = !SqlUtil.isGeneratedAlias(field.getName());
-      String name = base;
-      // A name that is made up gives way to one that the query has given, wherever that stands.
-      for (int copy = 2;
-          ((copy > 2 || !given) && givenNames.contains(name)) || !taken.add(name);
-          copy++) {
-        name = base + "_" + copy;
-      }
+              ? names.ofMadeUp("column" + (field.getIndex() + 1))
+              : names.ofGiven(field.getName());
       ColumnType type =
           Types.columnType(field.getType())
               .orElseThrow(
                   () ->
                       new SeqshardException(
                           ErrorCode.BAD_QUERY,
-                          "The column \"" + base + "\" must be a single value."));
+                          "The column \"" + name + "\" must be a single value."));
       headings.add(new Heading(name, type));
     }
     return headings;
-  }
-
-  /** A call without an alias is named after its function, and any other expression by its place. */
-  private static String nameOf(SqlNode node, int column) {
-    return switch (node) {
-      case SqlWith with -> nameOf(with.body, column);
-      case SqlSelect select -> nameOf(select.getSelectList().get(column), column);
-      case SqlCall call
-          when call.isA(SqlKind.SET_QUERY)
-              || call.isA(Set.of(SqlKind.AS, SqlKind.OVER, SqlKind.FILTER)) ->
-          nameOf(call.operand(0), column);
-      case SqlCall call
-          when call.getOperator() instanceof SqlFunction function
-              && Operators.FUNCTION_NAMES.contains(Operators.name(function)) ->
-          Operators.name(function);
-      default -> "column" + (column + 1);
-    };
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
@@ -16,6 +17,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +43,6 @@ final class SharedColumns extends SqlShuttle {
     }
     SqlNodeList items = select.getSelectList();
     Set<@Nullable String> aliases = new HashSet<>();
-    boolean star = false;
     var plain = new SharedColumns(validator, from, _ -> false);
     for (int i = 0; i < items.size(); i++) {
       SqlNode item = items.get(i);
@@ -51,7 +52,6 @@ final class SharedColumns extends SqlShuttle {
       } else {
         items.set(i, qualified);
         aliases.add(SqlValidatorUtil.alias(item));
-        star |= item instanceof SqlIdentifier column && column.isStar();
       }
     }
     plain.inConditions(from);
@@ -63,8 +63,10 @@ final class SharedColumns extends SqlShuttle {
     select.setQualify(later.in(select.getQualify()));
     SqlNodeList order = select.getOrderList();
     for (int i = 0; order != null && i < order.size(); i++) {
-      // A name by itself is one of the star's columns.
-      if (!star || !(Validator.withoutDirection(order.get(i)) instanceof SqlIdentifier)) {
+      // A name by itself means a star's column first.
+      if (!(Validator.withoutDirection(order.get(i)) instanceof SqlIdentifier key
+          && key.isSimple()
+          && Stars.names(validator, select).contains(key.getSimple()))) {
         order.set(i, later.in(order.get(i)));
       }
     }
@@ -140,26 +142,39 @@ final class SharedColumns extends SqlShuttle {
 
   private List<SqlNode> meanings(SqlIdentifier name, SqlNode tables) {
     if (!(tables instanceof SqlJoin join)) {
-      String table = Objects.requireNonNull(SqlValidatorUtil.alias(tables));
+      String table = validator.nameOf(tables);
       return Objects.requireNonNull(validator.getNamespace(tables)).fieldExists(name.getSimple())
           ? List.of(new SqlIdentifier(List.of(table, name.getSimple()), name.getParserPosition()))
           : List.of();
     }
     List<SqlNode> left = meanings(name, join.getLeft());
     List<SqlNode> right = meanings(name, join.getRight());
-    List<SqlNode> both = Stream.concat(left.stream(), right.stream()).toList();
-    if (!shares(join, name) || left.size() != 1 || right.size() != 1) {
-      return both;
+    return shares(join, name) && left.size() == 1 && right.size() == 1
+        ? List.of(merged(validator, join, name.getSimple(), left.getFirst(), right.getFirst()))
+        : Stream.concat(left.stream(), right.stream()).toList();
+  }
+
+  /** The one column that the join makes of two. An integer and a double make a double. */
+  static SqlNode merged(
+      Validator validator, SqlJoin join, String name, SqlNode left, SqlNode right) {
+    if (join.getJoinType() == JoinType.FULL
+        || isReal(validator, join.getLeft(), name) != isReal(validator, join.getRight(), name)) {
+      return Objects.requireNonNull(
+          validator.performUnconditionalRewrites(
+              SqlStdOperatorTable.COALESCE.createCall(left.getParserPosition(), left, right),
+              false));
     }
-    return switch (join.getJoinType()) {
-      case FULL ->
-          List.of(
-              Objects.requireNonNull(
-                  validator.performUnconditionalRewrites(
-                      SqlStdOperatorTable.COALESCE.createCall(name.getParserPosition(), both),
-                      false)));
-      case RIGHT -> right;
-      default -> left;
-    };
+    return join.getJoinType() == JoinType.RIGHT ? right : left;
+  }
+
+  private static boolean isReal(Validator validator, SqlNode tables, String name) {
+    if (tables instanceof SqlJoin join) {
+      return isReal(validator, join.getLeft(), name) || isReal(validator, join.getRight(), name);
+    }
+    RelDataTypeField column =
+        Objects.requireNonNull(validator.getNamespace(tables))
+            .getRowType()
+            .getField(name, true, false);
+    return column != null && SqlTypeUtil.isApproximateNumeric(column.getType());
   }
 }

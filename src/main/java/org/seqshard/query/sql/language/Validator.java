@@ -2,10 +2,12 @@ package org.seqshard.query.sql.language;
 
 import com.google.common.collect.Sets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,11 +22,13 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlCase;
@@ -37,6 +41,7 @@ import org.apache.calcite.sql.validate.SqlNameMatchers;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorNamespace;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.columns.ColumnType;
@@ -93,6 +98,8 @@ final class Validator extends SqlValidatorImpl {
   /** Those being validated, the innermost first. */
   private final Deque<SqlSelect> selects = new ArrayDeque<>();
 
+  private final IdentityHashMap<SqlValidatorNamespace, String> tableNames = new IdentityHashMap<>();
+
   private boolean metAmbiguousUsing;
 
   Validator(CalciteCatalogReader tables) {
@@ -147,6 +154,12 @@ final class Validator extends SqlValidatorImpl {
   @Override
   protected void validateSelect(SqlSelect select, RelDataType target) {
     SharedColumns.qualify(this, select);
+    if (Trees.parts(select.getGroup()).stream()
+        .flatMap(Aliases::keys)
+        .anyMatch(SqlNumericLiteral.class::isInstance)) {
+      // Only a key's number needs this so early: the names of a star's columns are no aliases.
+      select.setSelectList(Stars.writtenOut(this, select));
+    }
     Pams.resolve(this, select);
     OuterColumns.wrap(this, select);
     checkOwnAggregates(select);
@@ -155,6 +168,67 @@ final class Validator extends SqlValidatorImpl {
     selects.pop();
     if (select.getGroup() != null) {
       select.getGroup().forEach(Validator::checkRollup);
+    }
+    nameAfterFunctions(select);
+  }
+
+  @Override
+  protected RelDataType validateSelectList(
+      SqlNodeList items, SqlSelect select, RelDataType target) {
+    return super.validateSelectList(Stars.writtenOut(this, select), select, target);
+  }
+
+  /** Done last, so that only the readers of the select see these names, and not its own clauses. */
+  private void nameAfterFunctions(SqlSelect select) {
+    SqlValidatorNamespace table = Objects.requireNonNull(getNamespace(select));
+    List<String> given = table.getRowType().getFieldNames();
+    var distinct = new DistinctNames(given);
+    List<String> names = new ArrayList<>(given);
+    for (int i = 0; i < names.size(); i++) {
+      String function = functionOf(select.getSelectList().get(i));
+      if (function != null && SqlUtil.isGeneratedAlias(given.get(i))) {
+        names.set(i, distinct.ofMadeUp(function));
+      } else {
+        distinct.ofGiven(given.get(i));
+      }
+    }
+    rename(table, names);
+  }
+
+  private static @Nullable String functionOf(SqlNode item) {
+    return switch (item) {
+      case SqlCall call when call.isA(Set.of(SqlKind.AS, SqlKind.OVER, SqlKind.FILTER)) ->
+          functionOf(call.operand(0));
+      case SqlCall call
+          when call.getOperator() instanceof SqlFunction function
+              && Operators.FUNCTION_NAMES.contains(Operators.name(function)) ->
+          Operators.name(function);
+      default -> null;
+    };
+  }
+
+  @Override
+  protected void registerNamespace(
+      @Nullable SqlValidatorScope scope,
+      @Nullable String name,
+      SqlValidatorNamespace table,
+      boolean nullable) {
+    super.registerNamespace(scope, name, table, nullable);
+    if (name != null) {
+      tableNames.put(table, name);
+    }
+  }
+
+  /** The name that Calcite makes up for a LATERAL subquery is not in the query. */
+  String nameOf(SqlNode table) {
+    return Objects.requireNonNullElseGet(
+        SqlValidatorUtil.alias(table), () -> tableNames.get(getNamespace(table)));
+  }
+
+  void rename(SqlValidatorNamespace table, List<String> names) {
+    RelDataType type = table.getRowType();
+    if (!names.equals(type.getFieldNames())) {
+      table.setType(typeFactory.createStructType(RelOptUtil.getFieldTypeList(type), names));
     }
   }
 
