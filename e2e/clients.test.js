@@ -67,6 +67,14 @@ for (const [program, recipe] of CLIENTS) {
     assert.equal(first, '1,"a, ""b""",9007199254740993');
   });
 
+  test(`${program} prints attributes with their keys`, async () => {
+    const node = await behindAGreeting((_, reply) =>
+      reply.end('{"columns":[{"name":"a","type":"map"}],"rows":[[{"site":"lung"}],[{}],[null]]}'),
+    );
+
+    assert.match(await succeed(program, [recipe, "SELECT 1"], node), /site\W+lung/);
+  });
+
   test(`${program} gives a stranger on an http port neither token nor query`, async () => {
     const heard = [];
     const stranger = await listen((request, reply) => {
@@ -108,7 +116,7 @@ for (const [program, recipe] of CLIENTS) {
   });
 }
 
-test("an empty SEQSHARD_CA does not turn Python's check of certificates off", async () => {
+test("an empty SEQSHARD_CA counts as none, and certificates are still checked", async () => {
   const [key, cert] = ["key.pem", "cert.pem"].map((name) => join(scratch, name));
   const options = ["-x509", "-nodes", "-subj", "/CN=stranger", "-keyout", key, "-out", cert];
   await succeed("openssl", ["req", ...options]);
@@ -119,9 +127,11 @@ test("an empty SEQSHARD_CA does not turn Python's check of certificates off", as
   const env = { ...cluster, SEQSHARD_URL: `https://127.0.0.1:${stranger.address().port}` };
 
   const { stderr } = await run(python, [recipe, "SELECT 1"], { ...env, SEQSHARD_CA: "" });
+  const command = await run(launcher, ["query", "SELECT 1"], { ...env, SEQSHARD_CA: "" });
   stranger.close();
 
   assert.match(stderr, /CERTIFICATE_VERIFY_FAILED/);
+  assert.match(command.stderr, /Cannot trust/);
 });
 
 for (const [program, first] of [...CLIENTS, [launcher, "query"]]) {

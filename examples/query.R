@@ -51,7 +51,8 @@ if (sys.nframe() == 0) {
   options(scipen = 15) # 3000000000, not 3e+09
   frame <- query(commandArgs(TRUE))
   cells <- function(values) {
-    text <- if (is.list(values)) vapply(values, paste, "", collapse = ";") else paste(values)
+    joined <- function(v) paste0(names(v), if (length(names(v))) "=", unlist(v), collapse = ";")
+    text <- if (is.list(values)) vapply(values, joined, "") else paste(values)
     ifelse(grepl('[",\r\n]', text), paste0('"', gsub('"', '""', text), '"'), text)
   }
   rows <- do.call(paste, c(unname(lapply(frame, cells)), sep = ","))

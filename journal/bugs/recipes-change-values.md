@@ -1,7 +1,7 @@
 # The Python and R recipes change values, and skip the TLS check
 
 **State:** fixed
-**Test:** in `e2e/clients.test.js`, "keeps each value as it is, with no locale and a .netrc" and "an empty SEQSHARD_CA does not turn Python's check of certificates off"
+**Test:** in `e2e/clients.test.js`, "keeps each value as it is, with no locale and a .netrc" and "an empty SEQSHARD_CA counts as none, and certificates are still checked"
 
 ## Who found it
 

@@ -4,11 +4,11 @@
 
 **Test:** `FileStoreTest.fileThatWouldTakeTheRoomKeptFreeLeavesNothingUnlessItReplacesOne`
 
-An independent model-run tester of the operator's tools found it. One of three nodes was away, and the repair left the other two under 16 MB. After a power cut all three came back with all their data, and no node served again.
+An independent model-run tester of the operator's tools found it. One of three nodes was away, and the repair filled the other two disks. At its next segment the log failed on both, and no change was taken again. After a restart of all three, with all their data, no query was answered either.
 
 **Cause.** A voter needs 16 MB to take a seat, and only a running catalog lets a node delete a file. Nothing kept stored files from taking that room. A load or a purge that fills the disks is the same mistake.
 
-**Fix.** A stored file gets its name only if the disk then still has the room for a restart. Otherwise it is dropped, as on a full disk. Unfinished files may use that room for a moment, but a start deletes those first. The test is of the new rule, and so could not run before it; the tester's script, which needs a disk of its own, failed before.
+**Fix.** A stored file gets its name only if the disk then still has the room for a restart. Otherwise it is dropped, as on a full disk. Unfinished files may use that room for a moment, but a start deletes those first. The test is of the new rule, and so could not run before it; the tester's script, which needs disks of its own, failed before. It now exits with 2, because it waits for a disk to be filled, and 17 MB stay free.
 
 **Ways not taken.** A file of ballast that is deleted for a restart would also help against other programs, but the repair would take its room within seconds, and every node would write it. Refusing only repairs would leave loads.
 

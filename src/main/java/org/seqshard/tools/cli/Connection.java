@@ -39,9 +39,11 @@ final class Connection {
       paramLabel = "FILE",
       defaultValue = "${env:SEQSHARD_CA}",
       description = "The cluster's ca.pem, for https (default: SEQSHARD_CA).")
-  private @Nullable Path authority;
+  private @Nullable String caFile;
 
   Client open() throws IOException {
+    // A variable that is set to nothing counts as unset.
+    Path authority = caFile == null || caFile.isEmpty() ? null : Path.of(caFile);
     List<URI> nodes = urls.stream().filter(url -> !url.isBlank()).map(Connection::parse).toList();
     Optional<ClusterFolder> local = ClusterFolder.lastStarted();
     List<URI> localNodes = local.isPresent() ? local.get().urls() : List.of();
