@@ -26,7 +26,7 @@ public final class MemoryBudget {
 
   private static final long LOOK_NANOS = 10_000_000;
 
-  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   /** This process's: a quarter of the heap for one query, and half as much again for all. */
   public static final MemoryBudget OF_HEAP = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 8 * 3);
@@ -53,6 +53,19 @@ public final class MemoryBudget {
   /** Whether under a quarter is left. */
   public boolean runsShort() {
     return freeBytes < totalBytes / 4;
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  /** Takes bytes that are free out of the budget, until {@link #takeBack}. */
+  boolean lend(long bytes) {
+    return reserve(null, bytes);
+  }
+
+  void takeBack(long bytes) {
+    count(null, -bytes);
   }
 
   /** What one user gets of a budget that nobody else uses. */
@@ -160,7 +173,7 @@ public final class MemoryBudget {
   }
 
   /** Bytes that come and go. A refusal changes nothing, and nothing counts once it is closed. */
-  public final class Lease implements AutoCloseable {
+  public final class Lease implements WorkMemory.Source, AutoCloseable {
     private final @Nullable Claim claim = current.isBound() ? current.get() : null;
     private final String holder;
     private long heldBytes;
@@ -172,6 +185,7 @@ public final class MemoryBudget {
     }
 
     /** Throws OVERLOADED or TOO_LARGE if the bytes cannot be had. */
+    @Override
     public void take(long bytes) {
       if (!tryTake(bytes) && (claim == null || !claim.await(this, bytes))) {
         throw refusal(bytes);
@@ -211,6 +225,7 @@ public final class MemoryBudget {
       }
     }
 
+    @Override
     public void give(long bytes) {
       insist(-bytes);
     }

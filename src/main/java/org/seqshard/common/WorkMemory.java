@@ -1,28 +1,44 @@
 package org.seqshard.common;
 
+import com.google.common.base.CharMatcher;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.function.FailableSupplier;
 
 /**
- * The heap that one piece of work on a shard holds, until it returns. Code that allocates in
- * proportion to the data or the request calls {@link #take} first. Thread-safe.
+ * The heap that one piece of work on a shard, or one task of {@link BulkMemory}, holds, until it
+ * returns. Code that allocates in proportion to the data or the request calls {@link #take} first.
+ * Thread-safe.
  */
 public final class WorkMemory {
   private static final ScopedValue<WorkMemory> CURRENT = ScopedValue.newInstance();
+  private static final CharMatcher LATIN_1 = CharMatcher.inRange((char) 0, (char) 0xff);
+  private static final int STRING_BYTES = 40;
 
-  private final MemoryBudget.Lease lease;
+  private final Source source;
   private final AtomicLong taken = new AtomicLong();
 
-  private WorkMemory(MemoryBudget.Lease lease) {
-    this.lease = lease;
+  /** Where the bytes come from. */
+  interface Source {
+    void take(long bytes);
+
+    void give(long bytes);
+  }
+
+  private WorkMemory(Source source) {
+    this.source = source;
   }
 
   /** Runs the work on this thread, and then gives back what it took. */
   public static <T> T call(MemoryBudget budget, Supplier<T> work) {
     try (MemoryBudget.Lease lease = budget.new Lease("Reading the index")) {
-      return ScopedValue.where(CURRENT, new WorkMemory(lease)).call(work::get);
+      return callWith(lease, work::get);
     }
+  }
+
+  static <T, X extends Exception> T callWith(Source source, FailableSupplier<T, X> work) throws X {
+    return ScopedValue.where(CURRENT, new WorkMemory(source)).call(work::get);
   }
 
   public static void run(MemoryBudget budget, Runnable work) {
@@ -44,11 +60,11 @@ public final class WorkMemory {
       step.run();
       return;
     }
-    var memory = new WorkMemory(CURRENT.get().lease);
+    var memory = new WorkMemory(CURRENT.get().source);
     try {
       ScopedValue.where(CURRENT, memory).run(step);
     } finally {
-      memory.lease.give(memory.taken.get());
+      memory.source.give(memory.taken.get());
     }
   }
 
@@ -65,8 +81,17 @@ public final class WorkMemory {
   }
 
   private void add(long bytes) {
-    lease.take(bytes);
+    if (bytes < 0) {
+      source.give(-bytes);
+    } else {
+      source.take(bytes);
+    }
     taken.addAndGet(bytes);
+  }
+
+  /** The heap of a string, which takes two bytes a character unless all are Latin-1. */
+  public static long bytesOf(String text) {
+    return STRING_BYTES + (LATIN_1.matchesAllOf(text) ? 1L : 2L) * text.length();
   }
 
   /** Pays for something that is filled and emptied many times, at its fullest. Not thread-safe. */
@@ -80,6 +105,12 @@ public final class WorkMemory {
         take.accept(paid - paidBytes);
         paidBytes = paid;
       }
+    }
+
+    /** Gives all back, before its work or step ends. */
+    public void release() {
+      take.accept(-paidBytes);
+      paidBytes = 0;
     }
   }
 }

@@ -3,6 +3,7 @@ package org.seqshard.upkeep;
 import java.util.List;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
@@ -23,7 +24,8 @@ record Merge(Catalog catalog, FileStore store, Holders holders) {
             ErrorCode.CONFLICT, "Another thread has just merged the files.");
       }
       List<Recipe> merged =
-          new Rewriter(store, begun).merge(inputs, range.getLow(), range.getHigh());
+          BulkMemory.OF_HEAP.untilDone(
+              () -> new Rewriter(store, begun).merge(inputs, range.getLow(), range.getHigh()));
       CatalogState state = catalog.current();
       var replace =
           ReplaceFiles.newBuilder()

@@ -9,6 +9,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
@@ -110,7 +111,8 @@ record Split(Catalog catalog, FileStore store, Holders holders, BuildTurns turns
       gained.removeAll(done);
       var rewriter = new Rewriter(store, state);
       for (Part part : parts) {
-        part.files.addAll(rewriter.merge(gained, part.low, part.high));
+        part.files.addAll(
+            BulkMemory.OF_HEAP.untilDone(() -> rewriter.merge(gained, part.low, part.high)));
       }
       done = range.getFilesList();
       return copy(catalog.current());

@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.Patience;
 import org.seqshard.common.api.Change;
 import org.seqshard.index.bins.ContigRoom;
@@ -50,7 +51,13 @@ class SlowExportTest {
               if (size() == 0) {
                 var other =
                     CompletableFuture.runAsync(
-                        () -> ContigRoom.of(CONTIGS).close(), Thread::startVirtualThread);
+                        () ->
+                            BulkMemory.OF_HEAP.untilDone(
+                                () -> {
+                                  ContigRoom.await(CONTIGS);
+                                  return true;
+                                }),
+                        Thread::startVirtualThread);
                 assertTrue(Patience.await(Duration.ofMinutes(1), other::isDone));
               }
               super.write(bytes, from, length);

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.formats.text.Refusal;
 
 /**
@@ -34,6 +35,7 @@ final class GeneParts {
   private final String fileName;
   private final Predicate<String> isCircular;
   private final Consumer<Part> out;
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private long waitingBytes;
 
   GeneParts(String fileName, Predicate<String> isCircular, Consumer<Part> out) {
@@ -63,6 +65,7 @@ final class GeneParts {
     }
     waiting.put(key, gene);
     waitingBytes += gene.first.row.bytes();
+    memory.reach(waitingBytes);
     while (waitingBytes > MOST_WAITING_BYTES) {
       passOn();
     }

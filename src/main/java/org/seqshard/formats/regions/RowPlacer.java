@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.seqshard.common.Region;
 import org.seqshard.common.Strand;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.formats.regions.RegionOptions.Allowance;
 import org.seqshard.formats.text.Refusal;
 
@@ -33,6 +34,7 @@ final class RowPlacer {
   private final Set<String> circular = new HashSet<>();
   private final Set<String> takenAsLinear = new HashSet<>();
   private final List<Placed> waiting = new ArrayList<>();
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private long waitingBytes;
   private long regions;
   private long skipped;
@@ -115,6 +117,7 @@ final class RowPlacer {
       // Some row of the file, earlier or later, may say Is_circular.
       waiting.add(placed);
       waitingBytes += row.bytes();
+      memory.reach(waitingBytes);
       if (waitingBytes > MOST_WAITING_BYTES) {
         placeWaitingRows();
       }

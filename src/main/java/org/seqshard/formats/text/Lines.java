@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 
 /**
  * A cursor over a text file that counts lines, which end with LF, CRLF or CR. A reader may take
@@ -14,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class Lines {
   static final int LONGEST_LINE_BYTES = 16 << 20;
 
+  /** As bytes, as text, as cells and on its way into a file. */
+  private static final int COPIES_OF_A_LINE = 8;
+
   public final byte[] buffer = new byte[1 << 16];
   public int position;
   public int limit;
 
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private final InputStream raw;
   private @Nullable InputStream text;
   private long endedLines;
@@ -87,6 +92,7 @@ public final class Lines {
     while (fill()) {
       int from = position;
       skipToLineEnd();
+      memory.reach((long) COPIES_OF_A_LINE * (line.size() + position - from));
       line.write(buffer, from, position - from);
       if (line.size() > LONGEST_LINE_BYTES) {
         throw new Refusal("the line is longer than the limit of 16 MiB.");

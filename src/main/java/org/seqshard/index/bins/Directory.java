@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bin;
 import org.seqshard.index.spill.ByteReader;
 import org.seqshard.index.spill.ByteWriter;
@@ -26,6 +27,9 @@ import org.seqshard.index.spill.ByteWriter;
  * </pre>
  */
 public final class Directory {
+  private static final int CONTIG_BYTES = 64;
+  private static final int BIN_BYTES = 96;
+
   private final List<Contig> contigs = new ArrayList<>();
   private final List<Bin> bins = new ArrayList<>();
   private final MemorySegment bytes;
@@ -54,8 +58,11 @@ public final class Directory {
   private Directory(MemorySegment bytes) {
     var reader = new ContigReader(bytes);
     while (reader.hasNext()) {
-      contigs.add(reader.next());
-      bins.addAll(contigs.getLast().bins());
+      Contig contig = reader.next();
+      WorkMemory.take(
+          CONTIG_BYTES + WorkMemory.bytesOf(contig.name) + (long) BIN_BYTES * contig.bins.size());
+      contigs.add(contig);
+      bins.addAll(contig.bins);
     }
     this.bytes = bytes;
     this.spellingOffset = reader.end();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.formats.fasta.ContigNames;
 import org.seqshard.index.bins.PackedGenome.Contig;
 import org.seqshard.index.delta.Delta;
@@ -23,6 +24,8 @@ import org.seqshard.wire.PackedPiece;
 final class GenomePieces implements AutoCloseable {
   private static final String STYLES = "TURYSWKMBDHVNXturyswkmbdhvnx";
 
+  private static final int CONTIG_BYTES = 48;
+
   private final String fileName;
   private final long maxBases;
   private final Template template;
@@ -32,7 +35,7 @@ final class GenomePieces implements AutoCloseable {
   private final LongSpill gaps;
   private final Spill changes;
   private final Spelling.Writer spelling;
-  private final ContigRoom room = ContigRoom.of(0);
+
   private final List<Contig> contigs = new ArrayList<>();
 
   private OptionalInt checksum = OptionalInt.empty();
@@ -94,9 +97,14 @@ final class GenomePieces implements AutoCloseable {
   private void addContig(PackedPiece.Contig contig) {
     String header = contig.getHeader();
     headerChars += header.length();
-    room.growTo(contigs.size(), headerChars);
+    ContigRoom.await(contigs.size(), headerChars);
+    String name = ContigNames.of(header);
+    WorkMemory.take(
+        CONTIG_BYTES
+            + WorkMemory.bytesOf(header)
+            + (name.equals(header) ? 0 : WorkMemory.bytesOf(name)));
     require(contig.getLength() >= 0 && length + contig.getLength() >= 0);
-    contigs.add(new Contig(ContigNames.of(header), header, length, length + contig.getLength()));
+    contigs.add(new Contig(name, header, length, length + contig.getLength()));
     length += contig.getLength();
     requireAtMostMaxBases(length);
   }
@@ -139,7 +147,7 @@ final class GenomePieces implements AutoCloseable {
 
   @Override
   public void close() {
-    room.close();
+
     delta.close();
     gaps.close();
     changes.close();

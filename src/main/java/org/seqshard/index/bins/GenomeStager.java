@@ -7,8 +7,8 @@ import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.delta.DeltaWriter;
 import org.seqshard.index.delta.Template;
 import org.seqshard.index.dna.Bin;
@@ -37,8 +37,7 @@ public final class GenomeStager {
   /** Bounds the heap that bins and landmarks take: 17 Gb at a radius of 16 kb. */
   private static final long MOST_RADII = 1 << 20;
 
-  /** The genomes that one process is cutting share that bound. */
-  private static final Semaphore RADII = new Semaphore((int) MOST_RADII, true);
+  private static final int LANDMARK_BYTES_A_RADIUS = 256;
 
   /**
    * A staged genome.
@@ -74,15 +73,13 @@ public final class GenomeStager {
       source.form().read(source.raw(), source.fileName(), pieces::add);
       PackedGenome genome = pieces.finish();
       var found = new GenomeDigest(genome);
-      int radii = (int) (genome.length() / radius);
-      RADII.acquireUninterruptibly(radii);
-      try {
-        var landmarks = new Landmarks(genome, radius, found::add);
-        pieces.check(found);
-        BinCutter.cut(genome, landmarks, radius, guide, table);
-      } finally {
-        RADII.release(radii);
-      }
+      WorkMemory.passing(
+          () -> {
+            WorkMemory.take(genome.length() / radius * LANDMARK_BYTES_A_RADIUS);
+            var landmarks = new Landmarks(genome, radius, found::add);
+            pieces.check(found);
+            BinCutter.cut(genome, landmarks, radius, guide, table);
+          });
       ByteString digest = found.finish();
       MemorySegment bins = table.read();
       FileRef file = write(genome, bins, store);

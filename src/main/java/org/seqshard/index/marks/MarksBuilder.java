@@ -6,17 +6,21 @@ import com.carrotsearch.hppc.IntObjectHashMap;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongObjectHashMap;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.engine.TrackHolders;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Bin;
@@ -24,6 +28,7 @@ import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.regions.RegionIndex;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.text.Block;
+import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.TextIndex;
 import org.seqshard.index.text.TiledBin;
 import org.seqshard.wire.FileRef;
@@ -35,6 +40,18 @@ public final class MarksBuilder {
   private static final int BINS_A_BLOCK = 1024;
   private static final long BASES_A_BLOCK = 1 << 25;
   private static final long REGIONS_A_BLOCK = 1 << 20;
+  private static final long SPANS_A_BLOCK = 1 << 18;
+
+  /** So do these: a family is marked for as many tracks at a time as have this many tiles. */
+  private static final int TILES_AT_A_TIME = 1 << 16;
+
+  /** Of one sample in a family, which keeps at most one for each base and strand. */
+  private static final long MOST_KEPT_REGIONS = 1 << 22;
+
+  private static final int LAYER_BYTES = 512;
+  private static final int STRETCH_BYTES = 64;
+  private static final int REGION_BYTES = 12;
+  private static final int TILE_BYTES = 256;
 
   /** The samples that get a track, with one generation each. */
   private record Layer(String track, int section, TrackChoice runs, BitSet samples) {}
@@ -58,6 +75,9 @@ public final class MarksBuilder {
     }
   }
 
+  private final WorkMemory.Peak stretchMemory = new WorkMemory.Peak();
+  private final WorkMemory.Peak regionMemory = new WorkMemory.Peak();
+  private final WorkMemory.Peak tileMemory = new WorkMemory.Peak();
   private final RegionIndex regions;
   private final MarksWriter out;
   private final TileMarker marker = new TileMarker();
@@ -66,6 +86,8 @@ public final class MarksBuilder {
   // The bins at hand, by sample and ordinal, and their stretches by tile.
   private final LongObjectHashMap<BinRegions> bins = new LongObjectHashMap<>();
   private final IntObjectHashMap<List<Stretch>> tiles = new IntObjectHashMap<>();
+
+  private long stretchCount;
 
   private MarksBuilder(RegionIndex regions, MarksWriter out) {
     this.regions = regions;
@@ -86,18 +108,28 @@ public final class MarksBuilder {
       TrackLayers holders,
       FileStore store) {
     try (var out = new MarksWriter(store)) {
-      List<Layer> layers = new ArrayList<>();
-      Map<String, Integer> sections = new HashMap<>();
+      Map<String, List<Layer>> byTrack = new LinkedHashMap<>();
       var samples = new BitSet();
       for (TrackChoice runs : holders.all()) {
-        int section = sections.merge(runs.getTrack(), 1, Integer::sum);
+        List<Layer> layers = byTrack.computeIfAbsent(runs.getTrack(), _ -> new ArrayList<>());
+        int section = layers.size() + 1;
         layers.add(new Layer(runs.getTrack(), section, runs, TrackHolders.all(runs)));
+        WorkMemory.take(LAYER_BYTES + layers.getLast().samples().size() / Byte.SIZE);
         samples.or(layers.getLast().samples());
         out.setHolders(runs.getTrack(), section, runs);
       }
       var builder = new MarksBuilder(regions, out);
       for (int key = text.nextFamily(0); key < Candidate.KEYS; key = text.nextFamily(key + 1)) {
-        builder.markFamily(key, text.family(key).blocks(), samples, layers, earlier);
+        FamilyText family = text.family(key);
+        int tiles = family.dictionary().length() / Marks.WORD_BASES + 1;
+        for (var some :
+            Iterables.partition(
+                byTrack.values(),
+                Math.clamp(TILES_AT_A_TIME / tiles, 1, Math.max(1, byTrack.size())))) {
+          builder.tileMemory.reach((long) TILE_BYTES * tiles * (some.size() + 1));
+          builder.markFamily(
+              key, family.blocks(), samples, some.stream().flatMap(List::stream).toList(), earlier);
+        }
       }
       return out.finish();
     }
@@ -106,7 +138,8 @@ public final class MarksBuilder {
   private void markFamily(
       int key, List<Block> blocks, BitSet samples, List<Layer> layers, MarksIndex earlier) {
     Map<String, Usual> usuals = new HashMap<>();
-    int[] cuts = cuts(blocks, samples, mostRegions(key, layers));
+    IntLongHashMap regionCounts = mostRegions(key, layers);
+    int[] cuts = cuts(blocks, samples, regionCounts);
     for (int run = 1; run < cuts.length; run++) {
       int first = cuts[run - 1];
       int end = cuts[run];
@@ -117,6 +150,12 @@ public final class MarksBuilder {
       decoded.sort(Comparator.comparingInt(TiledBin::sample));
       bins.clear();
       tiles.clear();
+      stretchCount = 0;
+      regionMemory.reach(
+          REGION_BYTES
+              * IntStream.range(first, end)
+                  .mapToLong(sample -> Math.min(regionCounts.get(sample), MOST_KEPT_REGIONS))
+                  .sum());
       decoded.forEach(this::cut);
       for (Layer layer : layers) {
         markLayer(
@@ -157,6 +196,11 @@ public final class MarksBuilder {
       for (int lane = 0; lane < block.size(); lane++) {
         if (samples.get(block.sample(lane)) && block.has(lane)) {
           long bases = Math.max(block.lanes().length(lane), BASES_A_BLOCK / BINS_A_BLOCK);
+          bases =
+              Math.clamp(
+                  block.positions().spanCount(lane) * (BASES_A_BLOCK / SPANS_A_BLOCK),
+                  bases,
+                  BASES_A_BLOCK);
           sizes.add((long) block.sample(lane) << Integer.SIZE | bases);
         }
       }
@@ -210,6 +254,7 @@ public final class MarksBuilder {
   }
 
   private List<Stretch> stretchesOf(int tile) {
+    stretchMemory.reach(STRETCH_BYTES * ++stretchCount);
     List<Stretch> stretches = tiles.get(tile);
     if (stretches == null) {
       stretches = new ArrayList<>();

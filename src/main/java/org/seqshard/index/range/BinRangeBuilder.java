@@ -2,6 +2,7 @@ package org.seqshard.index.range;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.bins.SpellingsWriter;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.marks.MarksBuilder;
@@ -50,7 +51,7 @@ public final class BinRangeBuilder implements AutoCloseable {
     List<FileRef> written = new ArrayList<>();
     text.finish().ifPresent(written::add);
     spellings.finish().ifPresent(written::add);
-    RegionFiles.build(tracks, store).ifPresent(written::add);
+    WorkMemory.passing(() -> RegionFiles.build(tracks, store).ifPresent(written::add));
     if (!tracks.isEmpty()) {
       var holders = new TrackLayers();
       for (TrackSlice slice : tracks) {
@@ -59,8 +60,10 @@ public final class BinRangeBuilder implements AutoCloseable {
       List<StoredFile> files = new ArrayList<>(existingText);
       files.addAll(store.open(written));
       BinRange range = BinRange.open(files);
-      MarksBuilder.build(range.text(), existingMarks, range.regions(), holders, store)
-          .ifPresent(written::add);
+      WorkMemory.passing(
+          () ->
+              MarksBuilder.build(range.text(), existingMarks, range.regions(), holders, store)
+                  .ifPresent(written::add));
     }
     return written;
   }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bin;
 
 /**
@@ -23,6 +24,10 @@ final class CopyPlan {
   /** A name is held, and stored, for every bin to which its region is the nearest. */
   private static final long MAX_NEIGHBOUR_NAME_BYTES = 1 << 27;
 
+  /** With its nearest regions, or with the entries of its contig. */
+  private static final int BIN_BYTES = 192;
+
+  private final WorkMemory.Peak nameMemory = new WorkMemory.Peak();
   private final List<Bin> bins;
   private final int halo;
   private final long[] starts;
@@ -37,6 +42,7 @@ final class CopyPlan {
   private long neighbourNameBytes;
 
   CopyPlan(List<Bin> unordered, int halo) {
+    WorkMemory.take((long) BIN_BYTES * unordered.size());
     this.bins =
         unordered.stream()
             .sorted(Comparator.comparing(Bin::chrom).thenComparingLong(Bin::start))
@@ -95,6 +101,7 @@ final class CopyPlan {
                   + " regions, which may take %,d bytes in all. Shorten the names.")
               .formatted(MAX_NEIGHBOUR_NAME_BYTES));
     }
+    nameMemory.reach(neighbourNameBytes);
   }
 
   private int binAt(int contig, long position) {

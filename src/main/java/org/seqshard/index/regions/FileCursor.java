@@ -23,7 +23,7 @@ final class FileCursor implements ListCursor {
   }
 
   @Override
-  public @Nullable ListHead nextList() {
+  public ListHead.@Nullable Key nextList() {
     for (; blocks.family() < high; blocks.next()) {
       if (opened == null) {
         opened = new RegionBlock(blocks.entry());
@@ -33,7 +33,12 @@ final class FileCursor implements ListCursor {
         list.moveTo(opened, nextList++);
         if (retained.test(blocks.section.track(), list.sample(), list.generation())) {
           nextRegion = 0;
-          return list.head(blocks.family(), blocks.section);
+          return new ListHead.Key(
+              blocks.family(),
+              blocks.section.track(),
+              list.sample(),
+              list.generation(),
+              list.ordinal());
         }
       }
       opened = null;
@@ -42,13 +47,18 @@ final class FileCursor implements ListCursor {
   }
 
   @Override
-  public void addTo(RegionWriter writer, ListHead head) {
+  public ListHead head(ListHead.Key key) {
+    return list.head(key);
+  }
+
+  @Override
+  public void addTo(RegionWriter writer, ListHead.Key key) {
     RegionBlock block = list.block();
     if (nextList == 1 && RegionWriter.isFull(block) && retainsAll(block)) {
-      writer.copy(head.key(), block);
+      writer.copy(key, block);
       nextList = block.lists;
     } else {
-      writer.add(head, this);
+      writer.add(head(key), this);
     }
   }
 

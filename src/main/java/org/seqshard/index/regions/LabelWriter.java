@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.sections.Deflated;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteReader;
@@ -32,6 +33,9 @@ public final class LabelWriter implements AutoCloseable {
 
   /** A look-up reads a block for each label and file. */
   private static final int BLOCK_BYTES = 1 << 13;
+
+  private static final int TRACK_BYTES = 768;
+  private static final int OWNER_BYTES = 32;
 
   private static final class Track {
     final String name;
@@ -69,6 +73,7 @@ public final class LabelWriter implements AutoCloseable {
     Track track = tracks.computeIfAbsent(name, _ -> new Track(name, tracks.size()));
     long content = (long) sample << Integer.SIZE | generation;
     if (track.owners.putIfAbsent(content, track.owners.size())) {
+      WorkMemory.take(track.owners.size() == 1 ? TRACK_BYTES : OWNER_BYTES);
       track.notes.number(sample).number(generation);
     }
     return new Owner(track.number, track.owners.get(content));

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.sections.Section;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.store.FileStore;
@@ -17,10 +18,15 @@ import org.seqshard.wire.FileRef;
 
 /** Makes REGIONS files, streaming. The result is empty if there is nothing to store. */
 public final class RegionFiles {
+  private static final int CURSOR_BYTES = 256;
+
+  /** With the block that it has opened. */
+  private static final int FILE_CURSOR_BYTES = 2048;
+
   private RegionFiles() {}
 
   /** A cursor and its next list. The numbers decide nearly every comparison. */
-  private record Head(long familyAndTrack, int sample, ListHead list, ListCursor cursor)
+  private record Head(long familyAndTrack, int sample, ListHead.Key list, ListCursor cursor)
       implements Comparable<Head> {
     @Override
     public int compareTo(Head other) {
@@ -29,7 +35,7 @@ public final class RegionFiles {
       }
       return sample != other.sample
           ? Integer.compare(sample, other.sample)
-          : ListHead.Key.WITHIN_SAMPLE.compare(list.key(), other.list.key());
+          : ListHead.Key.WITHIN_SAMPLE.compare(list, other.list);
     }
   }
 
@@ -68,7 +74,13 @@ public final class RegionFiles {
         var out = new SectionWriter(store, FileKind.REGIONS)) {
       var heads = new PriorityQueue<Head>();
       Map<String, Integer> tracks = new HashMap<>();
-      source.apply(labels).forEach(cursor -> advance(cursor, tracks, heads));
+      source
+          .apply(labels)
+          .forEach(
+              cursor -> {
+                WorkMemory.take(cursor instanceof FileCursor ? FILE_CURSOR_BYTES : CURSOR_BYTES);
+                advance(cursor, tracks, heads);
+              });
       var writer = new RegionWriter(out);
       for (Head head = heads.poll(); head != null; head = heads.poll()) {
         head.cursor().addTo(writer, head.list());
@@ -82,15 +94,11 @@ public final class RegionFiles {
 
   private static void advance(
       ListCursor cursor, Map<String, Integer> tracks, PriorityQueue<Head> heads) {
-    ListHead list = cursor.nextList();
+    ListHead.Key list = cursor.nextList();
     if (list != null) {
-      int track = tracks.computeIfAbsent(list.key().track(), _ -> tracks.size());
+      int track = tracks.computeIfAbsent(list.track(), _ -> tracks.size());
       heads.add(
-          new Head(
-              (long) list.key().family() << Integer.SIZE | track,
-              list.key().sample(),
-              list,
-              cursor));
+          new Head((long) list.family() << Integer.SIZE | track, list.sample(), list, cursor));
     }
   }
 }

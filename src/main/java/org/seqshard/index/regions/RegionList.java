@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import org.seqshard.index.filter.FitWindow;
-import org.seqshard.index.sections.Section;
 import org.seqshard.index.spill.Bisect;
 import org.seqshard.wire.Field;
 
@@ -132,9 +131,9 @@ public final class RegionList {
     return -1;
   }
 
-  ListHead head(int family, Section section) {
+  ListHead head(ListHead.Key key) {
     return new ListHead(
-        new ListHead.Key(family, section.track(), sample(), generation(), ordinal()),
+        key,
         new ListHead.Place(bins.chromOf(index), binStart, binEnd(), (int) bins.halo.get(index)),
         FarRegions.of(this),
         size);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.sections.SectionWriter;
 import org.seqshard.index.spill.ByteWriter;
 import org.seqshard.index.store.FileOutput;
@@ -48,7 +49,15 @@ public final class RegionWriter {
   private static final int BLOCK_LISTS = 1 << 10;
 
   /** Bounds the heap in a family of very many bins. */
-  private static final int MOST_SHARED_TABLES = 256;
+  private static final int MOST_SHARED_BYTES = 8 << 20;
+
+  /** A table of few bins counts as this much. */
+  private static final int LEAST_TABLE_BYTES = 32 << 10;
+
+  /** Its columns, and what packs them. */
+  private static final int REGION_BYTES = 112;
+
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
 
   private final FileOutput out;
   private final SectionWriter sections;
@@ -65,6 +74,7 @@ public final class RegionWriter {
   private @Nullable OpenBlock open;
   private int lastSample;
   private int family;
+  private long sharedBytes;
 
   /** Constant columns read the same for any number of rows. */
   private record Table(int rows, ByteString bytes) {}
@@ -88,6 +98,8 @@ public final class RegionWriter {
     ListHead.Key key = head.key();
     ListHead.Place place = head.place();
     PoolWriter pool = blockFor(key).pool();
+    memory.reach(
+        (long) REGION_BYTES * (regions[0].size() + head.size()) + 4L * chroms.size() + sharedBytes);
     for (int i = 0; i < head.size(); i++) {
       StoredRegion region = cursor.nextRegion();
       append(
@@ -214,6 +226,7 @@ public final class RegionWriter {
     if (itsFamily != family) {
       family = itsFamily;
       binTables.clear();
+      sharedBytes = 0;
     }
     var content = new Table(rows, ByteString.copyFrom(binTable.toArray(BYTE)));
     Long written = binTables.get(content);
@@ -222,7 +235,8 @@ public final class RegionWriter {
     }
     long at = out.position();
     out.write(binTable);
-    if (binTables.size() < MOST_SHARED_TABLES) {
+    if (sharedBytes < MOST_SHARED_BYTES) {
+      sharedBytes += Math.max(LEAST_TABLE_BYTES, binTable.byteSize());
       binTables.put(content, at);
     }
     return at;

@@ -108,16 +108,13 @@ public final class StagedTrack {
     LabelWriter.Owner owner = labels.owner(slice.track(), slice.sample(), slice.generation());
     return new ListCursor() {
       @Override
-      public @Nullable ListHead nextList() {
+      public ListHead.@Nullable Key nextList() {
         while (in.hasMore()) {
           int family = in.smallNumber();
           int ordinal = in.smallNumber() - 1;
           if (ordinal >= 0) {
-            var key =
-                new ListHead.Key(
-                    family, slice.track(), slice.sample(), slice.generation(), ordinal);
-            return new ListHead(
-                key, ListHead.Place.read(in), FarRegions.read(in), in.smallNumber());
+            return new ListHead.Key(
+                family, slice.track(), slice.sample(), slice.generation(), ordinal);
           }
           long entry = 0;
           for (int left = in.smallNumber(); left > 0; left--) {
@@ -126,6 +123,11 @@ public final class StagedTrack {
           }
         }
         return null;
+      }
+
+      @Override
+      public ListHead head(ListHead.Key key) {
+        return new ListHead(key, ListHead.Place.read(in), FarRegions.read(in), in.smallNumber());
       }
 
       @Override

@@ -91,16 +91,22 @@ public final class ReleasedRegions implements ListCursor {
   }
 
   @Override
-  public @Nullable ListHead nextList() {
+  public ListHead.@Nullable Key nextList() {
     while (nextList < listCount || openBlock()) {
       int list = nextList++;
       if (retained.test(
           blocks.section.track(), (int) lists[0].get(list), (int) lists[1].get(list))) {
-        ListHead head = head(list);
+        var key =
+            new ListHead.Key(
+                family,
+                blocks.section.track(),
+                (int) lists[0].get(list),
+                (int) lists[1].get(list),
+                (int) lists[2].get(list));
         if (blocks.section.number() == 0) {
-          return head;
+          return key;
         }
-        copyLabels(head);
+        copyLabels(head(key));
       }
     }
     return null;
@@ -151,7 +157,9 @@ public final class ReleasedRegions implements ListCursor {
     return table;
   }
 
-  private ListHead head(int list) {
+  @Override
+  public ListHead head(ListHead.Key key) {
+    int list = nextList - 1;
     nextRegion = list == 0 ? 0 : (int) lists[3].get(list - 1);
     binStart = lists[5].get(list);
     long[] numbers = new long[FAR_NUMBERS];
@@ -159,12 +167,7 @@ public final class ReleasedRegions implements ListCursor {
     Arrays.setAll(numbers, i -> beyond[i].get(list));
     Arrays.setAll(names, i -> blob(beyond[FAR_NUMBERS + i].get(list)));
     return new ListHead(
-        new ListHead.Key(
-            family,
-            blocks.section.track(),
-            (int) lists[0].get(list),
-            (int) lists[1].get(list),
-            (int) lists[2].get(list)),
+        key,
         new ListHead.Place(
             new String(requireNonNull(blob(lists[4].get(list))), UTF_8),
             binStart,

@@ -6,12 +6,16 @@ import com.carrotsearch.hppc.sorting.IndirectSort;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.PriorityQueue;
+import org.seqshard.common.WorkMemory;
 
 /** A stable external merge sort of byte records by two numbers, in some 16 MiB of heap. */
 public final class RecordSorter implements AutoCloseable {
   private static final int RUN_BYTES = 1 << 22;
   private static final int RUN_RECORDS = 1 << 17;
 
+  private static final int RECORD_BYTES = 32;
+
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private final LongArrayList majors = new LongArrayList();
   private final LongArrayList minors = new LongArrayList();
   private final IntArrayList payloadStarts = IntArrayList.from(0);
@@ -24,6 +28,7 @@ public final class RecordSorter implements AutoCloseable {
   }
 
   public void add(long major, long minor, MemorySegment payload) {
+    memory.reach((long) RECORD_BYTES * majors.size() + 2 * (payloads.size() + payload.byteSize()));
     majors.add(major);
     minors.add(minor);
     int end = (int) payloads.raw(payload).segment().byteSize();

@@ -1,6 +1,8 @@
 package org.seqshard.index.suffix;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.seqshard.common.WorkMemory;
 
 /** Entries in the heap, with a most-significant-digit radix sort. */
 final class EntryBuffer {
@@ -11,6 +13,7 @@ final class EntryBuffer {
   /** The high and low long of each entry in turn. */
   private long[] pairs = new long[1024];
 
+  private final LongConsumer take = WorkMemory.taker();
   private int size;
 
   int size() {
@@ -27,6 +30,7 @@ final class EntryBuffer {
 
   void add(long high, long low) {
     if (2 * size == pairs.length) {
+      take.accept((long) Long.BYTES * pairs.length);
       pairs = Arrays.copyOf(pairs, 2 * pairs.length);
     }
     put(pairs, size++, high, low);
@@ -37,7 +41,11 @@ final class EntryBuffer {
   }
 
   void sort() {
-    sort(0, size, 0, new long[2 * size]);
+    WorkMemory.passing(
+        () -> {
+          WorkMemory.take(2L * Long.BYTES * size);
+          sort(0, size, 0, new long[2 * size]);
+        });
   }
 
   private void sort(int from, int to, int digit, long[] spare) {

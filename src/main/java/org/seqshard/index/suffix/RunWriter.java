@@ -3,11 +3,13 @@ package org.seqshard.index.suffix;
 import static com.google.common.base.Preconditions.checkState;
 import static org.seqshard.index.suffix.RunLayout.BLOCK_ENTRIES;
 
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.store.FileOutput;
 import org.seqshard.wire.FileRef;
 
 /** Writes ascending entries as a run, laid out as {@link RunLayout} says. */
 final class RunWriter {
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private final RunLayout layout;
   private final FamilyNumbers families;
   private final FileOutput out;
@@ -24,6 +26,7 @@ final class RunWriter {
     this.layout = layout;
     this.out = out;
     this.lines = new LineWriter(out);
+    memory.reach((long) Integer.BYTES * layout.buckets());
     this.bucketSizes = new int[layout.buckets()];
     int blockEntries = Math.min(BLOCK_ENTRIES, layout.entries());
     this.rightSieves = new char[blockEntries];
@@ -61,6 +64,7 @@ final class RunWriter {
     }
     lines.add(row);
     lines.pad();
+    memory.release();
     return out.finish();
   }
 

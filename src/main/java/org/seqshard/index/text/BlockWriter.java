@@ -32,6 +32,13 @@ final class BlockWriter {
   /** A span or a gap weighs as much as so many edits. */
   private static final int SPAN_WEIGHT = 2;
 
+  /** Each character of a chrom's name past so many weighs as an edit. */
+  private static final int SHORT_NAME = 32;
+
+  private static final int WEIGHT_BYTES = 40;
+  private static final int DISTINCT_EDIT_BYTES = 96;
+  private static final int LANE_BYTES = 384;
+
   private static final int OVERHANG = Bases.WINDOW - 1;
 
   private final List<TiledBin> bins = new ArrayList<>();
@@ -42,6 +49,14 @@ final class BlockWriter {
     bins.add(bin);
     edits.add(bin.edits);
     weight += bin.edits.length + SPAN_WEIGHT * (bin.spans.length + bin.gaps.length);
+    weight += Math.max(0, bin.bin.chrom().length() - SHORT_NAME);
+  }
+
+  /** The heap that it takes until it is written. */
+  long bytes() {
+    return (long) WEIGHT_BYTES * weight
+        + (long) DISTINCT_EDIT_BYTES * edits().size()
+        + (long) LANE_BYTES * bins.size();
   }
 
   /** Each edit once. */
@@ -107,7 +122,9 @@ final class BlockWriter {
     }
     bin.anchors(first, bin.ownedStart(), isSmooth(bin, bin.ownedStart()) ? smooth : rough);
     for (int gap = 0; gap < bin.gaps.length; gap += 2) {
-      bin.anchors(Math.max(first, bin.gaps[gap] - OVERHANG), Math.min(end, bin.gaps[gap]), rough);
+      // What lies before the last gap has been added with that one.
+      int from = Math.max(bin.gaps[gap] - OVERHANG, gap == 0 ? first : bin.gaps[gap - 1]);
+      bin.anchors(Math.max(first, from), Math.min(end, bin.gaps[gap]), rough);
     }
     bin.anchors(Math.max(first, end - OVERHANG), end, isSmooth(bin, end) ? smooth : rough);
   }

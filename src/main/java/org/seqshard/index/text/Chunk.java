@@ -2,6 +2,7 @@ package org.seqshard.index.text;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.List;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bases;
 
 /**
@@ -47,6 +48,8 @@ record Chunk(int start, Packed bounds, Packed words) {
 
   /** Joins chunks of which each starts where the one before ends. */
   static PartWriter join(List<Chunk> chunks) {
+    chunks.forEach(
+        chunk -> WorkMemory.take(Long.BYTES * (chunk.words.size() + 2L * chunk.bounds.size())));
     var joined = new Writer();
     joined.bounds.add(chunks.getFirst().start);
     joined.words.resize((chunks.getLast().end() - chunks.getFirst().start) / Bases.WINDOW);

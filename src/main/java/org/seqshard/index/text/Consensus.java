@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.ObjectIntHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.BinText;
 
@@ -31,20 +32,25 @@ final class Consensus {
             .get(bins.size() / 2);
     List<Piece> pieces = new ArrayList<>();
     int key = model.bin().key();
+    var dictionary = new GrowingDictionary(key, new Dictionary(List.of()));
+    var isModel = new AtomicBoolean(true);
     var trial =
         new Tiler(
             key,
-            new GrowingDictionary(key, new Dictionary(List.of())),
+            dictionary,
             (_, offset, bases, length) -> {
-              long[] copy = new long[Bases.words(length)];
-              Packing.copy(bases, 0, length, copy);
-              pieces.add(new Piece(offset, copy, length));
+              if (isModel.get()) {
+                long[] copy = new long[Bases.words(length)];
+                Packing.copy(bases, 0, length, copy);
+                pieces.add(new Piece(offset, copy, length));
+              }
             });
     var _ = trial.tile(0, model);
-    List<Piece> ofModel = List.copyOf(pieces);
+    isModel.set(false);
     List<Edit> usual = usualEdits(bins, trial);
+    dictionary.release();
     int from = 0;
-    for (Piece piece : ofModel) {
+    for (Piece piece : pieces) {
       int to = from;
       while (to < usual.size() && usual.get(to).offset() < piece.offset + piece.length) {
         to++;

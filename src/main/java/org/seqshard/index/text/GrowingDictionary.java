@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.Bases;
 import org.seqshard.index.dna.Candidate;
 
@@ -17,6 +18,7 @@ import org.seqshard.index.dna.Candidate;
 final class GrowingDictionary {
   private static final int MAX_LENGTH = (1 << Candidate.OFFSET_BITS) - 2 * Bases.WINDOW;
 
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private final int key;
   private final int storedLength;
   private final IntArrayList newBounds = new IntArrayList();
@@ -40,6 +42,8 @@ final class GrowingDictionary {
     this.key = key;
     storedLength = stored.length();
     length = storedLength;
+    int pieces = stored.chunks().stream().mapToInt(chunk -> chunk.bounds().size()).sum();
+    pay(Bases.words(length + length / 16), 0, 2 * pieces);
     words = new long[Bases.words(length + length / 16)];
     free = new long[words.length / 2 + 1];
     stored.copyWords(0, words);
@@ -52,6 +56,20 @@ final class GrowingDictionary {
       }
     }
     newBounds.add(length);
+  }
+
+  /** For so many words with their free bits, entries of the table, and bounds of pieces. */
+  private void pay(int wordCount, int capacity, int bounds) {
+    memory.reach((long) Integer.BYTES * (3L * wordCount + 3L * capacity + bounds));
+  }
+
+  private void pay(int wordCount, int capacity) {
+    pay(wordCount, capacity, newBounds.buffer.length + unindexed.buffer.length);
+  }
+
+  /** To be called once it is no longer used. */
+  void release() {
+    memory.release();
   }
 
   int length() {
@@ -113,6 +131,7 @@ final class GrowingDictionary {
     int offset = length;
     length += count;
     if (Bases.words(length) > words.length) {
+      pay(Bases.words(length + length / 4), entryOffset.length);
       words = Arrays.copyOf(words, Bases.words(length + length / 4));
       free = Arrays.copyOf(free, words.length / 2 + 1);
     }
@@ -126,7 +145,11 @@ final class GrowingDictionary {
 
   /** Makes the pieces added so far free and findable. Called between bins. */
   void index() {
-    reserve(unindexed.size() / 2 + (unindexed.isEmpty() ? 0 : length - unindexed.get(0)) / 32 + 1);
+    int more = 1;
+    for (int i = 0; i < unindexed.size(); i += 2) {
+      more += Math.max(0, unindexed.get(i + 1) / 32 - unindexed.get(i) / 32);
+    }
+    reserve(more);
     for (int i = 0; i < unindexed.size(); i += 2) {
       int start = unindexed.get(i);
       int startsEnd = unindexed.get(i + 1) - (Bases.WINDOW - 1);
@@ -142,6 +165,7 @@ final class GrowingDictionary {
   private void reserve(int more) {
     if (entries + more >= entryOffset.length) {
       int capacity = Integer.highestOneBit(entries + more) * 2;
+      pay(words.length, capacity);
       entryOffset = Arrays.copyOf(entryOffset, capacity);
       nextEntry = new int[capacity];
       // Most look-ups miss, and an empty slot is the cheapest miss.
@@ -162,8 +186,9 @@ final class GrowingDictionary {
     return length > storedLength;
   }
 
-  /** The text added since the stored dictionary, as a {@link Chunk}. */
+  /** The text added since the stored dictionary, as a {@link Chunk}. It takes the table's room. */
   PartWriter newChunk() {
+    firstEntry = nextEntry = entryOffset = new int[0];
     var chunk = new Chunk.Writer();
     for (int i = 0; i < newBounds.size(); i++) {
       chunk.bounds.add(newBounds.get(i));

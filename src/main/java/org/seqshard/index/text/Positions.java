@@ -31,6 +31,10 @@ public final class Positions {
     return offsets.floor(ends.listStart(lane) + 1, ends.getInt(lane), offset);
   }
 
+  public int spanCount(int lane) {
+    return ends.getInt(lane) - ends.listStart(lane);
+  }
+
   /** The first offset of a span. */
   private int offset(int span) {
     return offsets.getInt(span);

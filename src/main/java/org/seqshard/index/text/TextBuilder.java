@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.dna.BinText;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileRef;
@@ -24,6 +25,7 @@ public final class TextBuilder implements AutoCloseable {
   /** The first bins of a family that has no text yet. */
   private final List<Founder> founders = new ArrayList<>();
 
+  private final WorkMemory.Peak founderMemory = new WorkMemory.Peak();
   private @Nullable Family family;
 
   public TextBuilder(TextIndex existing, FileStore store, NewText newText) {
@@ -45,6 +47,7 @@ public final class TextBuilder implements AutoCloseable {
       file.addBin(family.tiler().tile(sample, text));
       return;
     }
+    founderMemory.reach((founders.size() + 1L) * (text.length() / 4 + 8L * text.gaps().length));
     founders.add(new Founder(sample, text));
     if (founders.size() == FOUNDERS) {
       found(family);
@@ -76,11 +79,13 @@ public final class TextBuilder implements AutoCloseable {
     if (family.dictionary().hasGrown()) {
       file.addChunk(family.key(), family.dictionary().newChunk());
     }
+    family.dictionary().release();
   }
 
   /** The file, unless there were no bins. */
   public Optional<FileRef> finish() {
     endFamily();
+    family = null;
     return file.finish();
   }
 

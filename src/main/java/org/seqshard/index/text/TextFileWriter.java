@@ -3,6 +3,7 @@ package org.seqshard.index.text;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -15,6 +16,7 @@ import org.seqshard.wire.FileRef;
 final class TextFileWriter implements AutoCloseable {
   private final PartFileWriter file;
   private final Consumer<List<Edit>> listener;
+  private final WorkMemory.Peak memory = new WorkMemory.Peak();
   private BlockWriter block = new BlockWriter();
   private int blockKey;
 
@@ -27,6 +29,7 @@ final class TextFileWriter implements AutoCloseable {
   void addBin(TiledBin bin) {
     moveTo(bin.bin.key());
     block.add(bin);
+    memory.reach(block.bytes());
     if (block.isFull()) {
       endBlock();
     }
@@ -59,6 +62,7 @@ final class TextFileWriter implements AutoCloseable {
 
   Optional<FileRef> finish() {
     endBlock();
+    memory.release();
     return file.finish();
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.StoredFile;
 import org.seqshard.wire.FileRef;
@@ -19,7 +20,9 @@ public final class TextMerge {
     var index = new TextIndex(files);
     try (var out = new TextFileWriter(store, _ -> {})) {
       for (int key = index.nextFamily(lowKey); key < highKey; key = index.nextFamily(key + 1)) {
-        mergeChunks(key, index.family(key).dictionary().chunks(), out);
+        int family = key;
+        WorkMemory.passing(
+            () -> mergeChunks(family, index.family(family).dictionary().chunks(), out));
         mergeBlocks(key, index.family(key).blocks(), retained, out);
       }
       return out.finish();

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.Cancellation;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.bins.DirectoryFiles;
 import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.range.BinRange;
@@ -33,6 +36,8 @@ import org.seqshard.wire.TaskResult;
 
 /** Makes the new files of a bin range that a build has given to this node. */
 public final class BinBuilder {
+  private static final int SLICE_BYTES = 256;
+
   private final Catalog catalog;
   private final FileStore store;
   private final Parts parts;
@@ -52,14 +57,19 @@ public final class BinBuilder {
     var pulling = Stopwatch.createStarted();
     try (var slices = new StagedSlices(range, task.getAdditionsList(), parts)) {
       long pullMillis = pulling.elapsed().toMillis();
-      return workers.run(() -> build(range, slices, task, stop)).setPullMillis(pullMillis).build();
+      return work(() -> build(range, slices, task, stop)).setPullMillis(pullMillis).build();
     }
+  }
+
+  private <T> T work(Supplier<T> task) {
+    return workers.run(() -> BulkMemory.OF_HEAP.untilDone(task));
   }
 
   /** Staged files are in the node's store like the others, so that they are copied the same way. */
   private TaskResult.Builder build(
       Range range, StagedSlices staged, BinTask task, Cancellation stop) {
     stop.check();
+    WorkMemory.take((long) SLICE_BYTES * task.getAdditionsCount());
     List<StoredFile> existing = store.open(range.getFilesList());
     List<StoredFile> kept = task.getRebuild() ? List.of() : existing;
     MarksIndex marks = BinRange.open(kept).marks();
@@ -76,7 +86,7 @@ public final class BinBuilder {
   }
 
   TaskResult describe(DescribeTask task, Range range, Cancellation stop) {
-    return workers.run(
+    return work(
         () -> {
           stop.check();
           var whole = BinRange.open(store.open(range.getFilesList()));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.Cancellation;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.store.PendingFile;
@@ -66,7 +67,8 @@ public record SuffixBuilder(String self, FileStore store, Parts parts, Workers w
                     .mapToObj(want -> pulled.of(want).getFirst())
                     .filter(slice -> slice.byteSize() > 0)
                     .forEach(slice -> inputs.add(asFile(slice, slices.store())));
-                return SuffixRuns.merge(inputs, range.getLow(), range.getHigh(), store);
+                return BulkMemory.OF_HEAP.untilDone(
+                    () -> SuffixRuns.merge(inputs, range.getLow(), range.getHigh(), store));
               })
           .ifPresent(result::addFiles);
       return result.build();

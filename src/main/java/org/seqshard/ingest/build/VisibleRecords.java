@@ -1,31 +1,33 @@
 package org.seqshard.ingest.build;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.marks.TrackLayers;
 import org.seqshard.index.regions.Retained;
 import org.seqshard.wire.SampleRecord;
 
 /** The samples and tracks that some records show, in the terms that merges and rebuilds take. */
 public final class VisibleRecords implements Retained {
-  private final BitSet samples = new BitSet();
-  private final TrackLayers holders = new TrackLayers();
-  private final Set<Content> contents = new HashSet<>();
+  private static final int CONTENT_BYTES = 80;
 
-  private record Content(String track, int sample, int generation) {}
+  private final BitSet samples = new BitSet();
+  private final List<SampleRecord> records;
+
+  /** Without those that have the same tracks as the one before. */
+  private final ListMultimap<Integer, SampleRecord> byId = ArrayListMultimap.create();
 
   public VisibleRecords(List<SampleRecord> records) {
+    this.records = records;
     for (SampleRecord record : records) {
       samples.set(record.getId());
-      record
-          .getTracksMap()
-          .forEach(
-              (name, track) -> {
-                holders.add(name, record.getId(), track.getGeneration());
-                contents.add(new Content(name, record.getId(), track.getGeneration()));
-              });
+      List<SampleRecord> earlier = byId.get(record.getId());
+      if (earlier.isEmpty() || !earlier.getLast().getTracksMap().equals(record.getTracksMap())) {
+        earlier.add(record);
+      }
     }
   }
 
@@ -34,11 +36,30 @@ public final class VisibleRecords implements Retained {
   }
 
   TrackLayers holders() {
+    var holders = new TrackLayers();
+    WorkMemory.take(
+        (long) CONTENT_BYTES
+            * byId.asMap().values().stream().mapToInt(VisibleRecords::mostTracks).sum());
+    for (SampleRecord record : records) {
+      record
+          .getTracksMap()
+          .forEach((name, track) -> holders.add(name, record.getId(), track.getGeneration()));
+    }
     return holders;
+  }
+
+  private static int mostTracks(Collection<SampleRecord> ofSample) {
+    return ofSample.stream().mapToInt(SampleRecord::getTracksCount).max().orElse(0);
   }
 
   @Override
   public boolean test(String track, int sample, int generation) {
-    return contents.contains(new Content(track, sample, generation));
+    for (SampleRecord record : byId.get(sample)) {
+      var content = record.getTracksMap().get(track);
+      if (content != null && content.getGeneration() == generation) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -12,6 +12,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.bins.ContigRoom;
@@ -77,10 +78,12 @@ public final class Exports {
       return writer.applyAsInt(out);
     }
     try (var spill = new Spill(scratch)) {
-      int result;
-      try (var _ = ContigRoom.of(contigs)) {
-        result = writer.applyAsInt(() -> into(spill));
-      }
+      int result =
+          BulkMemory.OF_HEAP.once(
+              () -> {
+                ContigRoom.await(contigs);
+                return writer.applyAsInt(() -> into(spill));
+              });
       MemorySegment all = spill.read();
       OutputStream client = out.get();
       for (long at = 0; at < all.byteSize(); at += STEP_BYTES) {

@@ -146,23 +146,21 @@ public final class Staging {
       TrackFile file, TrackTarget.OfUpload target, Workspace workspace) throws IOException {
     Upload genome = Receipts.parse(target.upload(), FileKind.STAGED_GENOME);
     String label = Objects.requireNonNullElse(target.sample(), genome.getLabel());
-    try (var _ = ContigRoom.of(genome.getContigs())) {
-      return stage(
-          file,
-          new Target(label, genome.getCut(), directoryOf(genome), Uploads.holders(genome)),
-          workspace);
-    }
+    ContigRoom.await(genome.getContigs());
+    return stage(
+        file,
+        new Target(label, genome.getCut(), directoryOf(genome), Uploads.holders(genome)),
+        workspace);
   }
 
   private TrackReceipt trackOfSample(TrackFile file, String name, Workspace workspace)
       throws IOException {
     try (StateHold hold = catalog.hold()) {
       SampleRecord sample = hold.state().dataset().sample(name);
-      try (var _ = ContigRoom.of(sample.getContigs())) {
-        Directory directory =
-            new StoredSample(catalog, parts, hold.state(), sample.getId()).directory();
-        return stage(file, new Target(name, sample.getCut(), directory, List.of()), workspace);
-      }
+      ContigRoom.await(sample.getContigs());
+      Directory directory =
+          new StoredSample(catalog, parts, hold.state(), sample.getId()).directory();
+      return stage(file, new Target(name, sample.getCut(), directory, List.of()), workspace);
     }
   }
 

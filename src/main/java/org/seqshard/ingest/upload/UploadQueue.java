@@ -3,6 +3,7 @@ package org.seqshard.ingest.upload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.transfer.Workers;
@@ -38,7 +39,7 @@ public final class UploadQueue implements AutoCloseable {
   private <T> T inWorkspace(Path folder, Work<T> work) throws IOException {
     var workspace = Workspace.within(folder);
     try {
-      return work.run(workspace);
+      return BulkMemory.OF_HEAP.once(() -> work.run(workspace));
     } catch (IOException | RuntimeException | Error e) {
       workspace.close();
       throw e;
