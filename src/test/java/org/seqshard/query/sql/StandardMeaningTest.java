@@ -482,6 +482,7 @@ class StandardMeaningTest {
           SELECT count(*) FROM samples a NATURAL JOIN samples b => 2
           SELECT count(*), count(b.track) FROM regions a NATURAL LEFT JOIN regions b => 4 0
           SELECT count(*) FROM samples WHERE (sample, tags, tracks, contigs, bases, version, attributes) IN (SELECT sample, tracks, tracks, contigs, bases, version, attributes FROM samples) => 0
+          SELECT count(*) FROM regions GROUP BY score > 1 HAVING score > 1 => 2
           SELECT rank() OVER (ORDER BY 1), count(*) FROM samples => 1 2
           SELECT row_number() OVER (ORDER BY (SELECT NULL)) FROM samples => 1; 2
           SELECT max(k) OVER () FROM (SELECT NULL::text AS k FROM samples) => null; null

@@ -295,9 +295,11 @@ final class Validator extends SqlValidatorImpl {
       throw new Mistake(written, "HAVING cannot test a window. Use QUALIFY.");
     }
     inferUnknownTypes(typeFactory.createSqlType(SqlTypeName.BOOLEAN), scope, having);
+    // The keys of GROUP BY have their casts by now, so a copy of one needs them too.
+    RelDataType type = deriveType(scope, having);
     scope.checkAggregateExpr(having, true);
     having.validate(this, scope);
-    if (!SqlTypeUtil.inBooleanFamily(deriveType(scope, having))) {
+    if (!SqlTypeUtil.inBooleanFamily(type)) {
       throw new Mistake(written, "HAVING needs a condition.");
     }
   }
