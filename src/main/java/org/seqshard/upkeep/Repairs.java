@@ -41,14 +41,12 @@ record Repairs(Holders holders, Tasks tasks) {
           e.code() == ErrorCode.UNAVAILABLE
               && (survey.live(range).size() < survey.state().settings().getMinCopies()
                   || tasks.keepsFailing(range));
-      add(
-          survey,
-          range,
-          survey
-              .placement()
-              .spare(range, List.of(node))
-              .filter(_ -> pressing)
-              .orElseThrow(() -> e));
+      List<String> spares = survey.placement().spares(range, List.of(node));
+      if (!pressing || spares.isEmpty()) {
+        throw e;
+      }
+      // The best may be full too, so each try takes the next.
+      add(survey, range, spares.get(tasks.failuresInARow(range) % spares.size()));
     }
   }
 

@@ -44,8 +44,12 @@ final class Tasks {
   }
 
   boolean keepsFailing(Range range) {
+    return failuresInARow(range) >= REPEATED_FAILURES;
+  }
+
+  int failuresInARow(Range range) {
     Failure failure = failures.get(range.getId());
-    return failure != null && failure.times >= REPEATED_FAILURES;
+    return failure == null ? 0 : failure.times;
   }
 
   void run(Range range, String what, Runnable work) {

@@ -256,6 +256,32 @@ class UpkeepTest {
   }
 
   @Test
+  void repairFindsTheFewNodesThatTakeFiles() {
+    try (var test = new SteppedCluster(folder, 8, LARGE)) {
+      test.load();
+      test.node(0).kill();
+      Set<String> roomy = Set.of(test.node(1).name, test.node(2).name, test.node(3).name);
+      test.cluster.beforeCall =
+          call -> {
+            if (!roomy.contains(call.caller().name) && call.method().equals("ReadChunk")) {
+              throw new SeqshardException(ErrorCode.UNAVAILABLE, "No space left on device");
+            }
+          };
+
+      for (int tries = 0; tries < 20; tries++) {
+        test.exhaust(Upkeep::repair);
+        test.pass(Duration.ofSeconds(17));
+      }
+
+      for (Range range : test.state().ranges()) {
+        assertTrue(
+            range.getReplicasList().stream().filter(n -> !n.equals(test.node(0).name)).count()
+                >= 3);
+      }
+    }
+  }
+
+  @Test
   void drainGoesElsewhereWhenANodeTakesNoFiles() {
     for (int full = 1; full < 4; full++) {
       try (var test = new SteppedCluster(folder.resolve("full-" + full), 4, LARGE)) {

@@ -106,6 +106,11 @@ public final class Placement {
 
   /** The best node for one more copy: up, no replica, and not one of these. */
   public Optional<String> spare(Range range, List<String> avoided) {
+    return spares(range, avoided).stream().findFirst();
+  }
+
+  /** All such nodes, the best first. */
+  public List<String> spares(Range range, List<String> avoided) {
     Set<String> replicas = Set.copyOf(range.getReplicasList());
     Multiset<String> zones = HashMultiset.create();
     replicas.stream()
@@ -115,12 +120,13 @@ public final class Placement {
     return hosts.values().stream()
         .filter(n -> isUp(n.getName()) && !replicas.contains(n.getName()))
         .filter(n -> !avoided.contains(n.getName()))
-        .min(
+        .sorted(
             Comparator.<NodeRecord, Boolean>comparing(n -> !isWanted(range, n.getName()))
                 .thenComparingInt(n -> zones.count(Host.zoneOf(n)))
                 .thenComparingInt(NodeRecord::getGroupsCount)
                 .thenComparing(NodeRecord::getName, byLot(range.getId())))
-        .map(NodeRecord::getName);
+        .map(NodeRecord::getName)
+        .toList();
   }
 
   /** The best first. A range so keeps a builder whose code is warm and whose connections stand. */
