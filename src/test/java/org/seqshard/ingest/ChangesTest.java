@@ -430,6 +430,41 @@ class ChangesTest {
   }
 
   @Test
+  void changeThatIsTooLargeForTheCatalogIsRefusedAlone() {
+    cluster.load(COHORT.samples(0, 1));
+    String large = COHORT.samples(2, 3).getFirst().name();
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.getCommitVersion().toString().contains('"' + large + '"')) {
+            throw new SeqshardException(ErrorCode.TOO_LARGE, "The catalog is full.");
+          }
+        };
+    LoadCluster.Node builder = cluster.nodes.getFirst();
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    try (var _ = builder.loads.turns().take()) {
+      for (int i = 1; i < 4; i++) {
+        Change change = cluster.upload(COHORT.samples(i, i + 1));
+        outcomes.add(
+            CompletableFuture.supplyAsync(
+                () -> builder.commit(change, Optional.of(1L)), Thread::startVirtualThread));
+        assertTrue(
+            Patience.await(
+                Duration.ofMinutes(1),
+                () ->
+                    builder
+                        .loads
+                        .tasks()
+                        .contains("changes that wait for a build: " + outcomes.size())));
+      }
+    }
+
+    assertEquals(2, outcomes.getFirst().join().version());
+    assertEquals(3, outcomes.getLast().join().version());
+    var refusal = assertThrows(CompletionException.class, outcomes.get(1)::join).getCause();
+    assertTrue(refusal instanceof SeqshardException e && e.code() == ErrorCode.TOO_LARGE);
+  }
+
+  @Test
   void concurrentLoadsQueue() {
     List<Change> batches =
         IntStream.range(0, 6).mapToObj(i -> cluster.upload(COHORT.samples(i, i + 1))).toList();

@@ -32,7 +32,7 @@ final class Batch {
   private final BuildTurns.Turn turn;
   private final List<Batches.Waiting> members;
 
-  /** With their refusals, unless they only need no build any more. */
+  /** With their refusals, unless they only need no build any more, or another one. */
   private final Map<Batches.Waiting, Optional<SeqshardException>> dismissed = new HashMap<>();
 
   Batch(Catalog catalog, BuildRunner builds, BuildTurns.Turn turn, List<Batches.Waiting> members) {
@@ -46,7 +46,7 @@ final class Batch {
   void run() {
     long last;
     try (turn) {
-      last = turn.keepTrying(this::tryOnce);
+      last = turn.keepTrying(this::tryOrHalve);
     } finally {
       tellDismissed();
     }
@@ -64,6 +64,24 @@ final class Batch {
             refusal.ifPresentOrElse(
                 member.outcome()::completeExceptionally,
                 () -> member.outcome().complete(Optional.empty())));
+  }
+
+  /**
+   * Nothing tells which member is too large, if any is, so the later half waits for another turn.
+   */
+  private long tryOrHalve() {
+    try {
+      return tryOnce();
+    } catch (SeqshardException e) {
+      if (e.code() != ErrorCode.TOO_LARGE || members.size() < 2) {
+        throw e;
+      }
+      members
+          .subList(members.size() / 2, members.size())
+          .forEach(later -> dismissed.put(later, Optional.empty()));
+      members.removeIf(dismissed::containsKey);
+      throw new SeqshardException(ErrorCode.UNAVAILABLE, e.getMessage());
+    }
   }
 
   /** Returns the last version made. */
