@@ -1,5 +1,6 @@
 package org.seqshard.common;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.MemoryBudget.Claim;
 import org.seqshard.common.MemoryBudget.Lease;
 
@@ -79,8 +81,10 @@ class MemoryBudgetTest {
 
   @Test
   void listingsNeverWaitForEachOther() {
-    Lease second = lease(begun());
+    Claim listing = begun();
+    Lease second = lease(listing);
     second.take(200 * MIB);
+    listing.gaveRows();
     CompletableFuture<Boolean> first = startWaiting(200 * MIB);
 
     Lease others = budget.new Lease("others");
@@ -91,8 +95,54 @@ class MemoryBudgetTest {
     assertTrue(first.join());
   }
 
+  @Test
+  void listingsThatHaveBegunGrowOneAtATime() {
+    Claim first = begun();
+    Lease sort = lease(first);
+    sort.take(150 * MIB);
+    CompletableFuture<Boolean> second = startWaiting(150 * MIB);
+
+    sort.take(100 * MIB);
+    first.gaveRows();
+    sort.close();
+    assertTrue(second.join());
+  }
+
+  @Test
+  void listingWhoseClientReadsSlowlyKeepsNoOtherFromGrowing() {
+    Claim first = begun();
+    lease(first).take(100 * MIB);
+    CompletableFuture<Boolean> second = startWaiting(100 * MIB);
+
+    first.gaveRows();
+    assertTrue(second.join());
+  }
+
+  @Test
+  @ExpectedToFail("Sorts and groups cannot go to disk")
+  void listingsThatGrowWhileTheyGiveRowsAllEnd() {
+    Claim first = begun();
+    Lease firstRows = lease(first);
+    firstRows.take(150 * MIB);
+    first.gaveRows();
+    Claim second = begun();
+    Lease secondRows = lease(second);
+    secondRows.take(150 * MIB);
+    second.gaveRows();
+    CompletableFuture<Boolean> firstTaken = startWaiting(firstRows, 50 * MIB);
+    var _ = firstTaken.thenRun(firstRows::close);
+
+    try (secondRows) {
+      assertDoesNotThrow(() -> secondRows.take(50 * MIB));
+    }
+    assertTrue(firstTaken.join());
+  }
+
   private CompletableFuture<Boolean> startWaiting(long bytes) {
-    Lease lease = lease(begun());
+    return startWaiting(lease(begun()), bytes);
+  }
+
+  private static CompletableFuture<Boolean> startWaiting(Lease lease, long bytes) {
     var taken = new CompletableFuture<Boolean>();
     Thread thread =
         Thread.ofPlatform()

@@ -57,13 +57,20 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
     try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
-      MemoryBudget.OF_HEAP.new Claim(ticket.user(), ticket::answerHasBegun, exchange.cancellation())
-          .run(() -> answer(exchange, ticket, start, format, search));
+      var claim =
+          MemoryBudget.OF_HEAP
+          .new Claim(ticket.user(), ticket::answerHasBegun, exchange.cancellation());
+      claim.run(() -> answer(exchange, ticket, claim, start, format, search));
     }
   }
 
   private void answer(
-      Exchange exchange, LaneTicket ticket, byte[] start, OutputFormat format, Search search)
+      Exchange exchange,
+      LaneTicket ticket,
+      MemoryBudget.Claim claim,
+      byte[] start,
+      OutputFormat format,
+      Search search)
       throws IOException {
     try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
       Query query = parse(wholeBody(start, exchange, ticket), memory);
@@ -75,11 +82,21 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
         Result result = sql.run(query, engine, exchange.cancellation(), ticket::becomeHeavy);
         try (RowSource _ = result.rows()) {
           format.check(result.headings());
+          var watched =
+              new Result(
+                  result.headings(),
+                  result
+                      .rows()
+                      .map(
+                          batch -> {
+                            claim.gaveRows();
+                            return batch;
+                          }));
           exchange.setHeader("Seqshard-Version", Long.toString(engine.dataset().version()));
           exchange.note("version", engine.dataset().version());
           exchange.send(
               format.contentType(),
-              out -> exchange.note("rows", format.write(result, out)),
+              out -> exchange.note("rows", format.write(watched, out)),
               ticket::beginAnswer);
         }
       }
