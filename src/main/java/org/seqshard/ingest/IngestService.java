@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildWorker;
+import org.seqshard.ingest.purge.FreeRoom;
 import org.seqshard.ingest.purge.Sweeper;
 import org.seqshard.ingest.transfer.PartSender;
 import org.seqshard.ingest.transfer.PartSource;
@@ -26,6 +27,7 @@ import org.seqshard.wire.PartsChunk;
 import org.seqshard.wire.PartsRequest;
 import org.seqshard.wire.RecallReply;
 import org.seqshard.wire.RecallRequest;
+import org.seqshard.wire.RoomReport;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 import org.seqshard.wire.TaskResult;
@@ -41,6 +43,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   private final BuildRunner builds;
   private final Sweeper sweeper;
   private final Stalls stalls;
+  private final FreeRoom room;
   private final Function<ChangeRequest, ChangeReply> committer;
 
   IngestService(
@@ -52,6 +55,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
       BuildRunner builds,
       Sweeper sweeper,
       Stalls stalls,
+      FreeRoom room,
       Function<ChangeRequest, ChangeReply> committer) {
     this.guide = guide;
     this.uploads = uploads;
@@ -61,6 +65,7 @@ final class IngestService extends IngestGrpc.IngestImplBase {
     this.builds = builds;
     this.sweeper = sweeper;
     this.stalls = stalls;
+    this.room = room;
     this.committer = committer;
   }
 
@@ -130,6 +135,11 @@ final class IngestService extends IngestGrpc.IngestImplBase {
   @Override
   public void reportDisk(DiskRequest request, StreamObserver<DiskReport> reply) {
     Calls.answerNow(reply, stalls::ownReport);
+  }
+
+  @Override
+  public void reportRoom(DiskRequest request, StreamObserver<RoomReport> reply) {
+    Calls.answer(reply, room::ownReport);
   }
 
   @Override

@@ -37,6 +37,7 @@ import org.seqshard.ingest.build.SuffixBuilder;
 import org.seqshard.ingest.commit.Batches;
 import org.seqshard.ingest.commit.Coordinator;
 import org.seqshard.ingest.export.Exports;
+import org.seqshard.ingest.purge.FreeRoom;
 import org.seqshard.ingest.purge.Migration;
 import org.seqshard.ingest.purge.Purge;
 import org.seqshard.ingest.purge.PurgeReport;
@@ -103,9 +104,9 @@ public final class Loads implements AutoCloseable {
     this.builds = new BuildRunner(catalog, calls);
     this.turns = new BuildTurns(catalog, calls);
     this.batches = new Batches(catalog, calls, turns, builds);
-    this.purge = new Purge(catalog, calls, builds, turns);
-    this.migration =
-        new Migration(catalog, builds, turns, purge, store.folder().toFile()::getUsableSpace);
+    var room = new FreeRoom(calls, store);
+    this.purge = new Purge(catalog, calls, builds, turns, room);
+    this.migration = new Migration(catalog, builds, turns, purge);
     this.holders = new UploadHolders(catalog, calls);
     Runnable forgetStaged =
         () -> {
@@ -121,6 +122,7 @@ public final class Loads implements AutoCloseable {
             source,
             new BuildWorker(
                 self,
+                store,
                 copy,
                 sites,
                 new BinBuilder(catalog, store, parts, workers),
@@ -128,6 +130,7 @@ public final class Loads implements AutoCloseable {
             builds,
             sweeper,
             stalls,
+            room,
             this::commitFor);
     chores.repeat("cancelling calls", CHORES_EVERY, calls::cancelCallsToGoneNodes);
     chores.repeat("judging its disk", CHORES_EVERY, stalls::judgeOwnDisk);

@@ -16,6 +16,8 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -86,6 +88,7 @@ import org.seqshard.wire.Order;
 import org.seqshard.wire.Output;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.RoomReport;
 import org.seqshard.wire.Scan;
 import org.seqshard.wire.Settings;
 import org.seqshard.wire.Source;
@@ -105,6 +108,9 @@ public final class LoadCluster implements AutoCloseable {
   public final MemoryCatalog catalog;
   public final List<Node> nodes;
   public volatile Consumer<Call> beforeCall = _ -> {};
+
+  /** The most that a node reports to be free on its disk. */
+  public volatile long freeBytes = Long.MAX_VALUE;
 
   public record Call(Node caller, String node, String method) {}
 
@@ -172,7 +178,8 @@ public final class LoadCluster implements AutoCloseable {
           if (!method.equals(IngestGrpc.getObeyMethod())) {
             beforeCall.accept(
                 new Call(Node.this, node, String.valueOf(method.getBareMethodName())));
-            return next.newCall(method, options);
+            ClientCall<Q, R> call = next.newCall(method, options);
+            return method.equals(IngestGrpc.getReportRoomMethod()) ? withLessRoom(call) : call;
           }
           return new SimpleForwardingClientCall<>(next.newCall(method, options)) {
             @Override
@@ -279,8 +286,30 @@ public final class LoadCluster implements AutoCloseable {
     }
   }
 
+  private <Q, R> ClientCall<Q, R> withLessRoom(ClientCall<Q, R> call) {
+    return new SimpleForwardingClientCall<>(call) {
+      @Override
+      public void start(Listener<R> listener, Metadata headers) {
+        super.start(
+            new SimpleForwardingClientCallListener<>(listener) {
+              @Override
+              @SuppressWarnings("unchecked") // R is RoomReport.
+              public void onMessage(R reply) {
+                var room = ((RoomReport) reply).toBuilder();
+                super.onMessage(
+                    (R) room.setFreeBytes(Math.min(room.getFreeBytes(), freeBytes)).build());
+              }
+            },
+            headers);
+      }
+    };
+  }
+
   /** Orders share one method, so they go by what they ask for. */
   private static String stepOf(Order order) {
+    if (order.hasDiscard()) {
+      return "Discard";
+    }
     if (!order.hasMake()) {
       return order.hasSpread() ? "Spread" : order.hasDrop() ? "Drop" : "Fetch";
     }

@@ -5,16 +5,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.marks.Marks;
 import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.index.suffix.Sections;
+import org.seqshard.index.suffix.Share;
 import org.seqshard.index.text.NewText;
 import org.seqshard.index.text.TextIndex;
 import org.seqshard.wire.Coverage;
+import org.seqshard.wire.DescribeTask;
 import org.seqshard.wire.FileRef;
+import org.seqshard.wire.Range;
 import org.seqshard.wire.Section;
 
 /**
@@ -39,6 +43,15 @@ public final class NewSuffixes implements AutoCloseable {
    * @param before the marks whose cells the sections have already
    */
   public NewSuffixes(List<Section> sections, MarksIndex before, int stride, FileStore store) {
+    this(sections, before, stride, store, _ -> Share.ALL);
+  }
+
+  private NewSuffixes(
+      List<Section> sections,
+      MarksIndex before,
+      int stride,
+      FileStore store,
+      Function<Section, Share> shares) {
     this.deep = sections.stream().anyMatch(section -> section.getText() != Section.Text.ALL);
     this.byTrack =
         sections.stream()
@@ -48,15 +61,18 @@ public final class NewSuffixes implements AutoCloseable {
                 track -> {
                   boolean whole = track.equals(Sections.NO_TRACK);
                   int entries = whole ? WHOLE_BUFFER_ENTRIES : TRACK_BUFFER_ENTRIES;
-                  return new SectionText(track, deep, before, stride, entries, store);
+                  return new SectionText(track, deep, before, stride, entries, store, shares);
                 })
             .toList();
   }
 
   /** The runs of sections that are new, and so need all of a range's text. */
   public static Map<Section, FileRef> ofAll(
-      BinRange range, List<Section> sections, int stride, FileStore store) {
-    try (var suffixes = new NewSuffixes(sections, new MarksIndex(List.of()), stride, store)) {
+      BinRange range, DescribeTask task, int stride, FileStore store) {
+    var none = new MarksIndex(List.of());
+    try (var suffixes =
+        new NewSuffixes(
+            task.getSectionsList(), none, stride, store, section -> share(task, section))) {
       Map<Section, FileRef> runs = new LinkedHashMap<>();
       for (SectionText text : suffixes.byTrack) {
         text.addAll(range);
@@ -64,6 +80,20 @@ public final class NewSuffixes implements AutoCloseable {
       }
       return runs;
     }
+  }
+
+  /** Which of a section's entries the task asks for. */
+  public static Share share(DescribeTask task, Section section) {
+    if (task.getRangesCount() == 0) {
+      return task.getOneIn() == 0 || Sections.isLocal(section)
+          ? Share.ALL
+          : Share.oneIn(task.getOneIn());
+    }
+    List<Range> own =
+        task.getRangesList().stream().filter(range -> range.getSection().equals(section)).toList();
+    return own.isEmpty()
+        ? Share.NONE
+        : new Share(own.getFirst().getLow().getKey(), own.getLast().getHigh().getKey(), 1);
   }
 
   /** For the builder of the range's new text. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ import org.seqshard.index.dna.Candidate;
 import org.seqshard.index.marks.Marks;
 import org.seqshard.index.marks.MarksIndex;
 import org.seqshard.index.store.FileStore;
-import org.seqshard.index.suffix.LocalSuffixes;
 import org.seqshard.index.suffix.Sections;
+import org.seqshard.index.suffix.Share;
 import org.seqshard.index.suffix.SuffixSorter;
 import org.seqshard.index.text.FamilyText;
 import org.seqshard.index.text.NewText;
@@ -55,7 +56,8 @@ final class SectionText implements AutoCloseable {
       MarksIndex before,
       int stride,
       int bufferEntries,
-      FileStore store) {
+      FileStore store,
+      Function<Section, Share> shares) {
     this.track = track;
     this.deep = deep;
     this.before = before;
@@ -63,12 +65,12 @@ final class SectionText implements AutoCloseable {
     List<Section> sections = Sections.of(track, deep);
     for (Section section : sections) {
       Text text = section.getText();
-      FileKind kind =
-          marksBefore == null
-              ? LocalSuffixes.KINDS.getOrDefault(text, FileKind.STAGED_SUFFIXES)
-              : FileKind.STAGED_SUFFIXES;
-      int share = bufferEntries / sections.size();
-      sorters.put(section, new SuffixSorter(Sections.stride(text, stride), kind, store, share));
+      FileKind kind = Sections.runKind(section);
+      int entries = bufferEntries / sections.size();
+      sorters.put(
+          section,
+          new SuffixSorter(
+              Sections.stride(text, stride), kind, store, entries, shares.apply(section)));
     }
     this.pieces = requireNonNull(sorters.get(sections.getFirst()));
     this.variants = requireNonNull(sorters.get(sections.getLast()));

@@ -108,6 +108,11 @@ public final class FileStore {
     }
   }
 
+  /** The bytes that new files may take. */
+  public long freeBytes() {
+    return Math.max(0, folder.toFile().getUsableSpace() - keptFree.getAsLong());
+  }
+
   /** From now on no file gets its name if that leaves the disk fewer free bytes. */
   public void keepFree(LongSupplier bytes) {
     keptFree = bytes;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.seqshard.wire.Coverage;
+import org.seqshard.wire.FileKind;
 import org.seqshard.wire.Section;
 import org.seqshard.wire.Section.Text;
 import org.seqshard.wire.Settings;
@@ -60,6 +61,18 @@ public final class Sections {
   public static String name(Section section) {
     String text = Ascii.toLowerCase(section.getText().name());
     return section.getTrack().equals(NO_TRACK) ? text : text + " in " + section.getTrack();
+  }
+
+  /** Of the runs that a bin range gives to the section. It keeps all but staged ones. */
+  public static FileKind runKind(Section section) {
+    return section.getTrack().equals(NO_TRACK)
+        ? LocalSuffixes.KINDS.getOrDefault(section.getText(), FileKind.STAGED_SUFFIXES)
+        : FileKind.STAGED_SUFFIXES;
+  }
+
+  /** Whether the bin ranges keep their runs for this section, as local suffixes. */
+  public static boolean isLocal(Section section) {
+    return runKind(section) != FileKind.STAGED_SUFFIXES;
   }
 
   /** The mismatches that a seek allows beyond the query's. */

@@ -26,12 +26,19 @@ public final class SuffixSorter implements AutoCloseable {
   private final FileKind kind;
   private final FileStore scratch;
   private final int bufferEntries;
+  private final Share share;
   private final EntryBuffer buffer = new EntryBuffer();
   private final List<FileRef> spills = new ArrayList<>();
   private final BitSet bufferedFamilies = new BitSet();
   private int maxOffset;
 
   public SuffixSorter(int stride, FileKind kind, FileStore scratch, int bufferEntries) {
+    this(stride, kind, scratch, bufferEntries, Share.ALL);
+  }
+
+  public SuffixSorter(
+      int stride, FileKind kind, FileStore scratch, int bufferEntries, Share share) {
+    this.share = share;
     this.kind = kind;
     this.stride = stride;
     this.scratch = scratch;
@@ -56,11 +63,15 @@ public final class SuffixSorter implements AutoCloseable {
       // Beyond the piece come random bases: a constant would crowd a few buckets.
       long noise = BitMixer.mix64(pointer);
       long missingRight = mask(2 * Math.max(0, at + KEY_BASES - length));
-      long key = Bases.window(bases, at) >>> (Long.SIZE - KEY_BITS);
+      long known = Bases.window(bases, at) >>> (Long.SIZE - KEY_BITS);
+      long key = (known & ~missingRight) | (noise & missingRight);
+      if (!share.has(key, noise)) {
+        continue;
+      }
       int leftBases = Math.min(at, LEFT_BASES);
       long left = Bases.window(bases, at - leftBases) >>> 1 >>> (Long.SIZE - 1 - 2 * leftBases);
       buffer.add(
-          Entry.high((key & ~missingRight) | (noise & missingRight), pointer),
+          Entry.high(key, pointer),
           Entry.low(
               pointer, left | (noise >>> (Long.SIZE - Entry.LEFT_BITS) & ~mask(2 * leftBases))));
       bufferedFamilies.set(family);

@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
@@ -27,11 +26,11 @@ import org.seqshard.ingest.transfer.Parts;
 import org.seqshard.ingest.transfer.StagedSlices;
 import org.seqshard.ingest.transfer.Workers;
 import org.seqshard.wire.BinTask;
-import org.seqshard.wire.Bound;
 import org.seqshard.wire.DescribeTask;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.Section;
+import org.seqshard.wire.SectionRun;
 import org.seqshard.wire.TaskResult;
 
 /** Makes the new files of a bin range that a build has given to this node. */
@@ -79,7 +78,7 @@ public final class BinBuilder {
               ? rebuild(existing, task, suffixes.newText())
               : extend(existing, staged, suffixes.newText(), stop);
       var after = BinRange.open(Stream.concat(kept.stream(), store.open(files).stream()).toList());
-      return result(suffixes.finish(after), _ -> List.of())
+      return result(suffixes.finish(after))
           .addAllFiles(files)
           .setCoverage(NewSuffixes.coverage(after));
     }
@@ -91,15 +90,18 @@ public final class BinBuilder {
           stop.check();
           var whole = BinRange.open(store.open(range.getFilesList()));
           long rangeBytes = catalog.current().settings().getRangeBytes();
-          return result(
-                  NewSuffixes.ofAll(whole, task.getSectionsList(), stride(), store),
-                  run -> SuffixCuts.sampleForRanges(run, rangeBytes))
-              .build();
+          var result = result(NewSuffixes.ofAll(whole, task, stride(), store));
+          for (SectionRun.Builder run : result.getRunsBuilderList()) {
+            int oneIn = NewSuffixes.share(task, run.getSection()).oneIn();
+            run.setEntries(run.getEntries() * oneIn)
+                .addAllSamples(
+                    SuffixCuts.sampleForRanges(store.open(run.getFile()), rangeBytes / oneIn));
+          }
+          return result.build();
         });
   }
 
-  private TaskResult.Builder result(
-      Map<Section, FileRef> runs, Function<StoredFile, List<Bound>> samples) {
+  private TaskResult.Builder result(Map<Section, FileRef> runs) {
     var result = TaskResult.newBuilder();
     runs.forEach(
         (section, file) -> {
@@ -109,8 +111,7 @@ public final class BinBuilder {
               .addRunsBuilder()
               .setSection(section)
               .setFile(file)
-              .setEntries(SuffixRuns.entries(run))
-              .addAllSamples(samples.apply(run));
+              .setEntries(SuffixRuns.entries(run));
           if (LocalSuffixes.KINDS.containsValue(file.getKind())) {
             result.addFiles(file);
           }

@@ -1,7 +1,9 @@
 package org.seqshard.ingest.build;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,9 +46,18 @@ public record BuildSteps(Build build, CatalogState parent) {
   /** From 200 human genomes to 9,000, the entries for variants grow about so many times. */
   private static final int VARIANTS_GROWTH = 8;
 
+  /** To save room, about one of so many parts of the suffix array is staged at a time. */
+  private static final int PASSES = 16;
+
+  /** Its ranges are then cut by one in so many of the entries. */
+  private static final int THINNING = 64;
+
   /** Returns the commit's changes to ranges. */
   public CommitVersion run(BinTask task) {
     requireCutBySettings(task);
+    if (task.getSaveRoom()) {
+      build.keepTasksAtReplicas();
+    }
     boolean first = parent.ranges().isEmpty();
     List<Range> binRanges = first ? firstBinRanges(task) : parent.ranges(RangeKind.BIN_RANGE);
     ListMultimap<Section, Range> existing =
@@ -58,20 +69,23 @@ public record BuildSteps(Build build, CatalogState parent) {
             ? Sections.of(Sections.NO_TRACK, false)
             : Sections.choose(
                 existing.keySet(), coverage(made), sampleBases(task), parent.settings());
+    if (task.getSaveRoom()) {
+      sortInPasses(binRanges, sections);
+      return build.finish(Set.of());
+    }
     List<Section> fresh = sections.stream().filter(one -> !existing.containsKey(one)).toList();
     List<SectionRun> runs = runs(made);
     if (!fresh.isEmpty()) {
-      var describe = DescribeTask.newBuilder().addAllSections(fresh);
-      made = build.run("sections", binRanges, Stage.newBuilder().setDescribe(describe).build());
+      made = describe(binRanges, DescribeTask.newBuilder().addAllSections(fresh));
       runs.addAll(runs(made));
     }
     runs.removeIf(run -> !sections.contains(run.getSection()));
     List<Range> suffixRanges = new ArrayList<>();
     List<Range> unplaced = new ArrayList<>();
     for (Section section : sections) {
-      List<SectionRun> own = runs.stream().filter(run -> run.getSection().equals(section)).toList();
+      List<SectionRun> own = runsOf(section, runs);
       if (fresh.contains(section)) {
-        unplaced.addAll(firstSuffixRanges(section, own));
+        unplaced.addAll(firstSuffixRanges(section, own, 1));
       } else if (!own.isEmpty()) {
         suffixRanges.addAll(existing.get(section));
       }
@@ -82,6 +96,48 @@ public record BuildSteps(Build build, CatalogState parent) {
     }
     var _ = build.run("suffixes", suffixRanges, sortStage(runs, made));
     return build.finish(dropped);
+  }
+
+  /**
+   * Makes a whole suffix array with little room beyond its own, for reading the text once a pass.
+   * Runs that the bin ranges keep take no further room, and are made at once.
+   */
+  private void sortInPasses(List<Range> binRanges, List<Section> sections) {
+    var thinned = DescribeTask.newBuilder().addAllSections(sections).setOneIn(THINNING);
+    List<Made> survey = describe(binRanges, thinned);
+    build.discardStaged();
+    List<SectionRun> runs = runs(survey);
+    long all = Math.max(1, entries(runs));
+    List<Range> unplaced = new ArrayList<>();
+    for (Section section : sections) {
+      List<SectionRun> own = runsOf(section, runs);
+      unplaced.addAll(firstSuffixRanges(section, own, Math.ceilDiv(PASSES * entries(own), all)));
+    }
+    List<Range> ranges = build.place(unplaced, Set.of());
+    List<Range> local = ranges.stream().filter(r -> Sections.isLocal(r.getSection())).toList();
+    var _ = build.run("suffixes", local, sortStage(runs, survey));
+    List<Range> others = ranges.stream().filter(r -> !Sections.isLocal(r.getSection())).toList();
+    for (List<Range> pass : Lists.partition(others, Math.max(1, others.size() / PASSES))) {
+      var some =
+          DescribeTask.newBuilder()
+              .addAllSections(pass.stream().map(Range::getSection).distinct().toList());
+      pass.forEach(range -> some.addRanges(range.toBuilder().clearReplicas().clearGroup()));
+      List<Made> made = describe(binRanges, some);
+      var _ = build.run("suffixes", pass, sortStage(runs(made), made));
+      build.discardStaged();
+    }
+  }
+
+  private List<Made> describe(List<Range> binRanges, DescribeTask.Builder task) {
+    return build.run("sections", binRanges, Stage.newBuilder().setDescribe(task).build());
+  }
+
+  private static List<SectionRun> runsOf(Section section, List<SectionRun> runs) {
+    return runs.stream().filter(run -> run.getSection().equals(section)).toList();
+  }
+
+  private static long entries(List<SectionRun> runs) {
+    return runs.stream().mapToLong(SectionRun::getEntries).sum();
   }
 
   /**
@@ -161,10 +217,9 @@ public record BuildSteps(Build build, CatalogState parent) {
   }
 
   /** Of equal sizes, and at most half full. Those of variants leave room for the cohort to grow. */
-  private List<Range> firstSuffixRanges(Section section, List<SectionRun> runs) {
-    long entries = runs.stream().mapToLong(SectionRun::getEntries).sum();
+  private List<Range> firstSuffixRanges(Section section, List<SectionRun> runs, long fewest) {
     int members = (int) parent.nodes().values().stream().filter(n -> !n.getDraining()).count();
-    long bytes = 2 * SuffixRuns.bytesFor(entries);
+    long bytes = 2 * SuffixRuns.bytesFor(entries(runs));
     long rangeBytes = parent.settings().getRangeBytes();
     long grown = section.getText() == Section.Text.VARIANT ? VARIANTS_GROWTH * bytes : 0;
     long bySize = Math.max(bytes / rangeBytes, Math.min(grown / rangeBytes, members / 2));
@@ -174,7 +229,7 @@ public record BuildSteps(Build build, CatalogState parent) {
             : 1;
     List<Bound> samples = runs.stream().flatMap(run -> run.getSamplesList().stream()).toList();
     List<Bound> bounds = new ArrayList<>(List.of(SuffixCuts.START));
-    bounds.addAll(SuffixCuts.cuts(samples, Math.toIntExact(Math.max(least, bySize))));
+    bounds.addAll(SuffixCuts.cuts(samples, Math.toIntExact(Longs.max(least, bySize, fewest))));
     bounds.add(SuffixCuts.END);
     var like = Range.newBuilder().setKind(RangeKind.SUFFIX_RANGE).setSection(section);
     return between(bounds, like);

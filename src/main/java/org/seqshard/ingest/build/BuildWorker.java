@@ -1,16 +1,22 @@
 package org.seqshard.ingest.build;
 
+import java.util.Collections;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.table.PackedStages;
 import org.seqshard.ingest.transfer.BuildSpaces;
 import org.seqshard.ingest.transfer.BuildSpaces.Site;
 import org.seqshard.wire.FetchRequest;
+import org.seqshard.wire.FileKind;
+import org.seqshard.wire.FileRef;
 import org.seqshard.wire.Order;
 import org.seqshard.wire.RecallReply;
 import org.seqshard.wire.RecallRequest;
@@ -22,7 +28,12 @@ import org.seqshard.wire.TaskResult;
  * is ordered again, by this coordinator or the next, is not done twice. Thread-safe.
  */
 public record BuildWorker(
-    String self, FileCopy copy, BuildSpaces sites, BinBuilder bins, SuffixBuilder suffixes) {
+    String self,
+    FileStore store,
+    FileCopy copy,
+    BuildSpaces sites,
+    BinBuilder bins,
+    SuffixBuilder suffixes) {
   public TaskResult obey(Order order) {
     Site site = sites.of(order.getWork());
     return switch (order.getStepCase()) {
@@ -45,6 +56,10 @@ public record BuildWorker(
             .ifPresent(stop -> stop.cancel(ErrorCode.UNAVAILABLE, "Another node was quicker."));
         yield TaskResult.getDefaultInstance();
       }
+      case DISCARD -> {
+        discard(Set.copyOf(order.getDiscard().getFilesList()), site);
+        yield TaskResult.getDefaultInstance();
+      }
       case STEP_NOT_SET -> {
         fetchInputs(order);
         yield TaskResult.getDefaultInstance();
@@ -57,6 +72,20 @@ public record BuildWorker(
     return RecallReply.newBuilder()
         .addAllKeys(sites.of(request.getWork()).tasks().keySet())
         .build();
+  }
+
+  /** Forgets the tasks that staged the files, so that a later try has them done again. */
+  private void discard(Set<FileRef> files, Site site) {
+    site.tasks()
+        .values()
+        .removeIf(
+            task ->
+                task.state() == Future.State.SUCCESS
+                    && !Collections.disjoint(files, task.resultNow().getStagedList()));
+    files.stream()
+        .filter(file -> file.getKind() == FileKind.STAGED_SUFFIXES)
+        .forEach(file -> copy.claims().deleteUnlessClaimed(file.getName(), Long.MAX_VALUE));
+    store.awaitUnmapped();
   }
 
   private void fetchInputs(Order order) {

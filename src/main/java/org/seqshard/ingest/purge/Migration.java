@@ -2,11 +2,11 @@ package org.seqshard.ingest.purge;
 
 import java.time.Duration;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.build.BuildRunner;
 import org.seqshard.ingest.build.BuildTurns;
@@ -26,53 +26,36 @@ public final class Migration {
   private static final Logger LOG = LoggerFactory.getLogger(Migration.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
-  /**
-   * The entries of the suffix array are on the disk twice before the commit: staged, and sorted.
-   */
-  private static final int AMPLE_COPIES = 3;
-
   private static final int CLEAN_UP_SECONDS = 90;
 
   private final Catalog catalog;
   private final BuildRunner builds;
   private final BuildTurns turns;
   private final Purge purge;
-  private final LongSupplier freeBytes;
   private boolean failedBefore;
 
-  /** The supplier tells of this node's disk. */
-  public Migration(
-      Catalog catalog, BuildRunner builds, BuildTurns turns, Purge purge, LongSupplier freeBytes) {
+  public Migration(Catalog catalog, BuildRunner builds, BuildTurns turns, Purge purge) {
     this.catalog = catalog;
     this.builds = builds;
     this.turns = turns;
     this.purge = purge;
-    this.freeBytes = freeBytes;
   }
 
   /** Every node calls this again and again, from one thread, and the catalog's leader acts. */
   public void runIfDue() {
     if (catalog.isLeader() && catalog.current().awaitsMigration()) {
-      boolean tight = failedBefore || isShortOfRoom();
+      boolean tight = failedBefore || purge.room().isShort(catalog.current());
       if (tight) {
         makeRoom();
       }
       try (BuildTurns.Turn turn = turns.take()) {
         var _ = turn.keepTrying(() -> rebuild(turn, tight));
       } catch (RuntimeException e) {
-        failedBefore = true;
+        // A leader gets here before it has joined, and that says nothing about room.
+        failedBefore |= !(e instanceof SeqshardException own && own.code() == ErrorCode.NO_QUORUM);
         throw e;
       }
     }
-  }
-
-  private boolean isShortOfRoom() {
-    long held =
-        catalog.current().ranges().stream()
-            .filter(range -> range.getReplicasList().contains(catalog.self().getNode()))
-            .mapToLong(Ranges::bytes)
-            .sum();
-    return freeBytes.getAsLong() < AMPLE_COPIES * held;
   }
 
   /**

@@ -1,9 +1,11 @@
 package org.seqshard.ingest.purge;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -30,7 +32,8 @@ import org.seqshard.wire.SweepTask;
  * Takes removed samples off the disks. Their private text lies among shared text in the
  * dictionaries, so every range is built anew from the samples that remain.
  */
-public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildTurns turns) {
+public record Purge(
+    Catalog catalog, NodeCalls calls, BuildRunner builds, BuildTurns turns, FreeRoom room) {
   /** Runs the attempt with a ticket, and perhaps again with another if that one is late. */
   public interface Tickets {
     ChangeOutcome spend(Function<OpenChange, ChangeOutcome> attempt);
@@ -108,6 +111,10 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
     private final boolean needed;
     private final boolean cameLate;
 
+    /** Asked once: a later try would count the files of an earlier one against the room. */
+    private final Supplier<Boolean> savesRoom =
+        Suppliers.memoize(() -> room.isShort(catalog.current()));
+
     Erasure(OpenChange open, boolean endPins, Optional<Long> spareAfter) {
       this.open = open;
       this.endPins = endPins;
@@ -156,7 +163,8 @@ public record Purge(Catalog catalog, NodeCalls calls, BuildRunner builds, BuildT
           return open.submit(Command.newBuilder().setConfirmChange(confirm));
         }
         requireNoPins(parent, endPins);
-        var kept = BinTask.newBuilder().setFirstVersion(basis.getVersion());
+        var kept =
+            BinTask.newBuilder().setFirstVersion(basis.getVersion()).setSaveRoom(savesRoom.get());
         var commit = builds.rebuild(turn, parent, kept).toBuilder();
         commit.setBuild(turn.id()).setParentVersion(parent.version()).setPurge(true);
         if (spareLater) {

@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.Holder;
+import org.seqshard.wire.Order;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
 import org.seqshard.wire.Section;
@@ -31,6 +33,9 @@ public final class Build {
   /** Long, since the replicas that a commit leaves out take no queries for a while. */
   private static final Duration LAST_COPIES = Duration.ofMinutes(1);
 
+  /** A node that takes longer to delete files is not waited for. */
+  private static final Duration DISCARDING = Duration.ofSeconds(10);
+
   private final World world;
   private final boolean anew;
   private final Map<Long, Set<String>> recalled;
@@ -43,6 +48,7 @@ public final class Build {
 
   private final Supplier<Assigner> assigner;
   private Crew crew;
+  private boolean employsIdleNodes = true;
   private long lookedNanos;
 
   /** Stands for all that the stages so far have made. */
@@ -64,6 +70,26 @@ public final class Build {
     this.assigner = Suppliers.memoize(() -> new Assigner(crew.placement));
   }
 
+  /** From now on idle nodes take no tasks of ranges that they do not hold, nor files for those. */
+  public void keepTasksAtReplicas() {
+    employsIdleNodes = false;
+  }
+
+  /** Has the nodes give back the room of what the stages so far have staged. */
+  public void discardStaged() {
+    var discard = Order.Discard.newBuilder();
+    rows.values().forEach(row -> discard.addAllFiles(row.output.takeStaged()));
+    Order.Builder order = Order.newBuilder().setDiscard(discard);
+    Set<Holder> awaited = new HashSet<>(crew.usable());
+    for (Holder node : crew.usable()) {
+      builders.send(node, order, 0, _ -> awaited.remove(node), _ -> awaited.remove(node));
+    }
+    long end = world.nanos() + DISCARDING.toNanos();
+    while (!crew.live(awaited).isEmpty() && world.nanos() - end < 0) {
+      await();
+    }
+  }
+
   /** Gives new ranges the nodes that are to hold them, as replicas. */
   public List<Range> place(List<Range> ranges, Set<Section> dropped) {
     assigner.get().release(dropped);
@@ -80,7 +106,8 @@ public final class Build {
     for (Range range : ranges) {
       keys.put(rowOf(range), hash(stageKey, bare(range).toByteArray()) | 1);
     }
-    var making = new Making(world, builders, copying, stage, keys, recalled, crew);
+    var making =
+        new Making(world, builders, copying, stage, keys, recalled, crew, employsIdleNodes);
     for (int kept; (kept = making.step(crew)) < keys.size(); await()) {
       world.report(step, kept, keys.size());
       for (Row row : rows.values()) {

@@ -46,6 +46,7 @@ final class Making {
   private final Copying copying;
   private final Stage stage;
   private final boolean shuffles;
+  private final boolean employsIdleNodes;
   private final Map<Long, Set<String>> recalled;
   private final Map<Row, Task> tasks = new LinkedHashMap<>();
 
@@ -93,7 +94,9 @@ final class Making {
       Stage stage,
       Map<Row, Long> keys,
       Map<Long, Set<String>> recalled,
-      Crew crew) {
+      Crew crew,
+      boolean employsIdleNodes) {
+    this.employsIdleNodes = employsIdleNodes;
     this.world = world;
     this.orders = orders;
     this.copying = copying;
@@ -157,7 +160,7 @@ final class Making {
 
   /** Nodes whose own ranges are done take long tasks from others, the fastest first. */
   private void employIdleNodes(Iterable<Task> open, Crew crew) {
-    if (!pace.isWorthFetching(0)) {
+    if (!employsIdleNodes || !pace.isWorthFetching(0)) {
       return;
     }
     List<Holder> idle = new ArrayList<>(crew.usable());

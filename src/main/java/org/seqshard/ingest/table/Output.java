@@ -20,7 +20,7 @@ final class Output {
   final Map<Long, TaskResult> results = new LinkedHashMap<>();
 
   final List<FileRef> files;
-  final List<FileRef> staged;
+  List<FileRef> staged;
 
   /** These have the files, synced and claimed. */
   final Set<Holder> holders = new LinkedHashSet<>();
@@ -58,6 +58,14 @@ final class Output {
     this.staged = Stream.concat(before.staged.stream(), result.getStagedList().stream()).toList();
     holders.add(builder);
     keepers.add(builder);
+  }
+
+  /** Returns the staged files, and forgets them and the results that name them. */
+  List<FileRef> takeStaged() {
+    List<FileRef> taken = staged;
+    staged = List.of();
+    results.values().removeIf(result -> result.getStagedCount() > 0);
+    return taken;
   }
 
   List<FileRef> all() {

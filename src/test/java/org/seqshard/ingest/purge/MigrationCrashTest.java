@@ -26,6 +26,7 @@ import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.sheet.SampleSheet;
 import org.seqshard.index.suffix.Sections;
@@ -126,6 +127,29 @@ class MigrationCrashTest {
       restoreAsDeep(cluster);
 
       assertTrue(Patience.await(LIMIT, () -> !cluster.catalog.state().awaitsMigration()));
+      assertTrue(isDeep(cluster));
+    }
+  }
+
+  @Test
+  void tryBeforeTheNodeHasJoinedIsNoSignThatRoomIsShort(@TempDir Path folder) throws IOException {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      var refused = new AtomicBoolean();
+      var dropped = new AtomicBoolean();
+      cluster.catalog.beforeSubmit =
+          command -> {
+            if (cluster.catalog.state().awaitsMigration() && !refused.getAndSet(true)) {
+              throw new SeqshardException(ErrorCode.NO_QUORUM, "This node has not joined yet.");
+            }
+            if (command.getCommitVersion().getDroppedSectionsCount() > 0) {
+              dropped.set(true);
+            }
+          };
+      restoreAsDeep(cluster);
+
+      assertTrue(
+          Patience.await(LIMIT, () -> dropped.get() || !cluster.catalog.state().awaitsMigration()));
+      assertTrue(refused.get());
       assertTrue(isDeep(cluster));
     }
   }

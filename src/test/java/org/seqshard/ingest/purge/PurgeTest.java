@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -36,11 +37,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.OpenChange;
+import org.seqshard.cluster.catalog.Ranges;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.index.bins.DirectoryFiles;
+import org.seqshard.index.suffix.Sections;
 import org.seqshard.ingest.LoadCluster;
 import org.seqshard.ingest.Loads;
 import org.seqshard.tools.synth.Cohort;
@@ -51,6 +54,7 @@ import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PinVersion;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Section;
 
 class PurgeTest {
   private static final Cohort COHORT = new Cohort(CohortSpec.related(3, 20_000));
@@ -117,10 +121,11 @@ class PurgeTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/purge-fails-with-stated-room.md")
   void purgeTakesLittleMoreRoomThanTheIndexThatItMakes() {
     cluster.load(List.of(new Cohort(CohortSpec.related(4, 300_000)).sample(5)));
     long before = bytesOfFiles();
+    // Of the one disk that the nodes share.
+    cluster.freeBytes = before * 13 / 10;
     var most = new LongAccumulator(Math::max, 0);
     cluster.beforeCall = _ -> most.accumulate(bytesOfFiles());
 
@@ -129,6 +134,55 @@ class PurgeTest {
     long taken = Math.max(most.get(), bytesOfFiles()) - before;
     cleanUp();
     assertTrue(taken <= 1.1 * bytesOfFiles(), taken + " bytes for " + bytesOfFiles());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeThatSavesRoomMakesTheSameIndex(boolean deep, @TempDir Path folder) {
+    var settings = LoadCluster.SETTINGS.toBuilder().setRangeBytes(1 << 20).setDeepAt(deep ? 1 : 0);
+    try (var tight = new LoadCluster(folder.resolve("tight"), 3, settings.build());
+        var innocent = new LoadCluster(folder.resolve("innocent"), 3, settings.build())) {
+      innocent.load(COHORT.samples(0, 6));
+      tight.load(COHORT.samples(0, 7));
+      tight.commit(new Change(null, false, List.of(Cohort.name(6))));
+      tight.freeBytes = 0;
+
+      tight.nodes.getFirst().purge(false, Optional.empty());
+
+      Set<Section> sections = Ranges.bySection(tight.catalog.state().ranges()).keySet();
+      assertEquals(deep, Sections.areDeep(sections));
+      assertEquals(deep, sections.stream().anyMatch(section -> !section.getTrack().isEmpty()));
+      assertEquals(files(innocent, RangeKind.BIN_RANGE), files(tight, RangeKind.BIN_RANGE));
+      assertEquals(innocent.suffixEntries(), tight.suffixEntries());
+      tight.load(COHORT.samples(6, 7));
+      tight.assertTwoLiveCopies();
+      tight.assertHoldsExactly(COHORT.samples(0, 7));
+    }
+  }
+
+  @Test
+  void purgeThatSavesRoomOutlivesADeathAndThenATryThatFails() {
+    cluster.freeBytes = 0;
+    var discards = new AtomicInteger();
+    cluster.beforeCall =
+        call -> {
+          if (call.method().equals("Discard") && discards.incrementAndGet() == 14) {
+            cluster.nodes.getLast().kill();
+          }
+        };
+    var failed = new AtomicBoolean();
+    cluster.catalog.beforeSubmit =
+        command -> {
+          if (command.getCommitVersion().getPurge() && !failed.getAndSet(true)) {
+            throw new SeqshardException(ErrorCode.UNAVAILABLE, "The first try fails at its end.");
+          }
+        };
+
+    assertEquals(3, purge(false).version());
+
+    assertEquals(2, cluster.live().size());
+    cluster.assertTwoLiveCopies();
+    cluster.assertHoldsExactly(COHORT.samples(0, 2));
   }
 
   private long bytesOfFiles() {
