@@ -225,11 +225,15 @@ final class NodeCommand implements Callable<Integer> {
         Objects.requireNonNullElse(tls, !resolve(local).isLoopbackAddress()));
   }
 
+  /** A look-up can fail for a moment, as at boot, so the exit code must allow another start. */
   private static InetAddress resolve(String name) {
     try {
       return InetAddress.getByName(name);
-    } catch (UnknownHostException _) {
-      throw bad("The host " + name + " is unknown.");
+    } catch (UnknownHostException e) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "The host " + name + " is unknown. Check its spelling and the name service.",
+          e);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.seqshard.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -33,6 +34,29 @@ class NodeCommandTest {
     assertEquals(ErrorCode.BAD_INPUT, refusal.code());
     assertTrue(refusal.getMessage().contains("letters, digits, hyphens"), refusal.getMessage());
     assertFalse(Files.exists(dir));
+  }
+
+  /** The empty hosts file takes the place of every name service. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--host=db1", "--bind=db1"})
+  void failedLookUpIsNoMistakeInTheOptions(String option, @TempDir Path folder)
+      throws IOException, InterruptedException {
+    Process node =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.net.hosts.file=" + Files.createFile(folder.resolve("hosts")),
+                "--class-path=" + System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "node",
+                "--dir=" + folder.resolve("node"),
+                option)
+            .redirectErrorStream(true)
+            .start();
+
+    String said = new String(node.getInputStream().readAllBytes(), UTF_8);
+
+    assertEquals(ExitCode.UNAVAILABLE, node.waitFor(), said);
+    assertTrue(said.contains("db1"), said);
   }
 
   @Test

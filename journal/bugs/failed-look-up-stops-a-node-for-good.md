@@ -1,0 +1,13 @@
+# A failed look-up of its own name stops a node for good
+
+**State:** fixed
+
+**Test:** `NodeCommandTest.failedLookUpIsNoMistakeInTheOptions`
+
+An independent model-run tester saw it in the code. A node whose `--host` or `--bind` did not resolve exited with 2, which the systemd unit takes for a mistake in the options. A name service that was late at boot would have kept every node down.
+
+**Cause.** The JDK gives one exception for a misspelt name and for a name service that does not answer, and the node took it for the first.
+
+**Fix.** It exits with 4, as it does when it cannot listen, and systemd starts it again.
+
+**Cost.** A misspelt name is tried every 2 s, with its message in the log each time.
