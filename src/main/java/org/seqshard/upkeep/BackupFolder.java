@@ -154,10 +154,14 @@ public record BackupFolder(Path folder) {
     }
 
     /** Finds the sound files here, from an earlier backup or an unfinished one. */
-    public Set<String> soundFiles() throws IOException {
+    public Set<String> soundFiles() {
       for (String name : store.names()) {
-        if (earnsName(store.path(name))) {
-          sound.add(name);
+        try {
+          if (earnsName(store.path(name))) {
+            sound.add(name);
+          }
+        } catch (IOException _) {
+          // It is replaced, like any other damaged file.
         }
       }
       return Set.copyOf(sound);
@@ -200,8 +204,13 @@ public record BackupFolder(Path folder) {
     }
   }
 
-  private void requireSuccessor(BackupManifest next) throws IOException {
-    Label label = label();
+  private void requireSuccessor(BackupManifest next) {
+    Label label;
+    try {
+      label = label();
+    } catch (IOException | SeqshardException _) {
+      throw refusal("a backup.json that cannot be read, so nothing says what backup it is");
+    }
     if (label.cluster == null) {
       throw refusal("a backup of release 0.1.0, which does not say what cluster it is of");
     }

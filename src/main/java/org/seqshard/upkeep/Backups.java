@@ -76,7 +76,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           if (skipped.add(file.getName())) {
             copy.read(
                 file,
-                catalog.holdersOf(range),
+                () -> catalog.holdersOf(range),
                 chunk -> {
                   try {
                     channel.write(chunk);
@@ -121,7 +121,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
       CatalogState state = catalog.current();
       BackupManifest manifest = BackupStream.readManifest(in);
       long backup = fingerprint(manifest);
-      if (state.head().getRestoredBackup() == backup && state.version() == manifest.getVersion()) {
+      if (state.isJustRestoredFrom(backup, manifest.getVersion())) {
         return open.confirm(state, state.version());
       }
       requireEmpty(state);

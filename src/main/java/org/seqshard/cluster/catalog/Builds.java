@@ -222,7 +222,7 @@ final class Builds {
         .head
         .setSettings(restore.getSettings().toBuilder().setMinCopies(minCopies))
         .setNextSampleId(restore.getNextSampleId())
-        .setRestoredBackup(restore.getBackup())
+        .setRestoredBackup(restoreMark(restore.getBackup(), version, published))
         .setSkippedGenerations((int) Math.max(0, restore.getNextGeneration() - published - 1))
         .clearVersions()
         .clearPins();
@@ -242,6 +242,11 @@ final class Builds {
       SampleMarks.markAll(draft);
     }
     publish(draft, published, shown, millis);
+  }
+
+  /** Stands for a backup and the version that it became, which after a recovery is not its own. */
+  static long restoreMark(long backup, long backupVersion, long published) {
+    return backup + published - backupVersion;
   }
 
   private static void finishBuild(Draft draft, long build) {

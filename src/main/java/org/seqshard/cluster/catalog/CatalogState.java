@@ -267,6 +267,11 @@ public final class CatalogState {
     return Builds.wasNeverLoaded(head, layout);
   }
 
+  /** Whether the newest version is the one that a restore made of this backup. */
+  public boolean isJustRestoredFrom(long backup, long backupVersion) {
+    return head.getRestoredBackup() == Builds.restoreMark(backup, backupVersion, version());
+  }
+
   public int nextSampleId() {
     return head.getNextSampleId();
   }

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.common.ErrorCode;
@@ -81,14 +82,26 @@ public final class FileCopy {
     return new Spread(self, request, this::fetch, System::nanoTime).run();
   }
 
-  /** Streams a file's bytes, unchecked. Where one source fails, the next carries on. */
-  public void read(FileRef file, List<String> sources, Consumer<ByteBuffer> sink) {
+  /**
+   * Streams a file's bytes, unchecked. Where one source fails, the next carries on. The reader may
+   * take so long that the file moves, so once all have failed, any new ones are tried.
+   */
+  public void read(FileRef file, Supplier<List<String>> sources, Consumer<ByteBuffer> sink) {
     var delivered = new AtomicLong();
     Consumer<ByteBuffer> counting = chunk -> delivered.addAndGet(chunk.remaining());
-    downloads.trySources(
-        file,
-        sources,
-        source -> downloads.read(source, file, delivered.get(), false, counting.andThen(sink)));
+    Consumer<String> reading =
+        source -> downloads.read(source, file, delivered.get(), false, counting.andThen(sink));
+    while (true) {
+      List<String> tried = sources.get();
+      try {
+        downloads.trySources(file, tried, reading);
+        return;
+      } catch (SeqshardException e) {
+        if (e.code() == ErrorCode.CANCELLED || tried.containsAll(sources.get())) {
+          throw e;
+        }
+      }
+    }
   }
 
   void fetchHere(FetchRequest request) {

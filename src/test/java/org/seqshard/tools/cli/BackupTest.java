@@ -110,10 +110,8 @@ class BackupTest {
       assertEquals(ExitCode.OK, run(own, "backup", backup));
       own.wipe(0);
       FileUtils.copyDirectory(saved, own.folder(0).toFile());
-      for (File file : FileUtils.listFiles(own.folder(0).toFile(), null, true)) {
-        if (leaps && file.getName().startsWith("log_inprogress")) {
-          Files.writeString(file.toPath(), "damage", StandardOpenOption.APPEND);
-        }
+      if (leaps) {
+        damageLog(own.folder(0));
       }
       own.start(0);
       own.load(cohort.samples(2, 3));
@@ -124,6 +122,53 @@ class BackupTest {
 
       assertEquals(ExitCode.BAD_REQUEST, run(own, "backup", backup, "--update"));
       assertEquals(ExitCode.OK, run(own, "backup", earlier, "--update"));
+    }
+  }
+
+  @Test
+  void repeatedRestoreNamesTheVersionThatARecoveryGaveIt() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    try (var old = new TestCluster(folder.resolve("old"), 1);
+        var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
+      old.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(old, "backup", backup));
+      fresh.stop(0);
+      damageLog(fresh.folder(0));
+      fresh.start(0);
+
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup));
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup));
+
+      assertEquals(1_000_002, fresh.load(cohort.samples(1, 2)));
+      assertEquals(ExitCode.BAD_REQUEST, run(fresh, "restore", backup));
+    }
+  }
+
+  private static void damageLog(Path node) throws IOException {
+    for (File file : FileUtils.listFiles(node.toFile(), null, true)) {
+      if (file.getName().startsWith("log_inprogress")) {
+        Files.writeString(file.toPath(), "damage", StandardOpenOption.APPEND);
+      }
+    }
+  }
+
+  @Test
+  void updateReplacesFilesThatCannotBeRead() throws IOException {
+    Path backup = folder.resolve("backup");
+    try (var cluster = new TestCluster(folder.resolve("own"), 1)) {
+      cluster.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(cluster, "backup", backup.toString()));
+      for (String name : soundFiles(backup)) {
+        Path file = backup.resolve("files").resolve(name);
+        Files.delete(file);
+        // Not even root can read a link to itself.
+        Files.createSymbolicLink(file, file);
+      }
+
+      assertEquals(ExitCode.OK, run(cluster, "backup", backup.toString(), "--update"));
+    }
+    try (var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
+      assertEquals(ExitCode.OK, run(fresh, "restore", backup.toString()));
     }
   }
 
