@@ -13,3 +13,5 @@ An independent model-run tester of the operator's tools found it on four nodes, 
 **Not done.** Taking the full node's groups away would move ranges twice when its disk is cleared.
 
 **Cost.** While a stand-in has the copy, two copies may be in one zone.
+
+**What its own tester found.** An independent model-run tester drained a node that was down, and that still stood: only live replicas were released. The test's second case shows it, and failed before.

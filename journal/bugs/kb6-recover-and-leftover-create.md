@@ -19,3 +19,5 @@ The manual admitted both. An independent model-run tester of the operator's tool
 **Cost.** A recovery from a minority is the one case where versions do not rise by one. A founder with seeds and a token file in a read-only folder waits for its seeds.
 
 **Left.** If the mark is lost too and the token is put back, or there are no seeds, the node answers from an empty cluster until another node starts. Waiting always would close the first of these, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word. Two recoveries from the same version give the same number.
+
+An independent model-run tester checked these arguments. They hold for lost versions and partitions. A leap drawn at random would make two equal numbers unlikely; that was not built.

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `ChangeOnceTest.adminWhoseReplyIsLostAsTheirOwnTokenIsReplacedHasTheNewOne`, `onlyAdminWhoLosesTheReplyToAPlainCallThatReplacesTheirTokenKeepsOne`
+**Test:** `ChangeOnceTest.adminWhoseReplyIsLostAsTheirOwnTokenIsReplacedHasTheNewOne`, `onlyAdminWhoLosesTheReplyToAPlainCallThatReplacesTheirTokenKeepsOne`, `nodeThatCannotKeepASpareTokenSendsItsCallerElsewhere`
 
 Found by an independent model-run tester of the clients. The old token was dead and nobody had seen the new one. `token add` and `token revoke` exited 2 though they had taken effect.
 
@@ -17,3 +17,5 @@ Found by an independent model-run tester of the clients. The old token was dead 
 The second test had asked that the old token still works, and failed. It now asks that the spare works and the old one does not.
 
 **Cost.** That one kind of token lies on a node's disk, readable by its owner only, as the first admin's does. Whoever can read it can read the cluster's secret too. The program itself is still shut out until an operator fetches the token.
+
+An independent model-run tester of the fix got 500 from a node with a full disk. That is now 503, with the advice to ask another node; its test failed before.

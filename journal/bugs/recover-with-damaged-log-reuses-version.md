@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `DamagedLogTest.versionBehindTheDamageIsNotMadeAgain`, `everyDamagedByteIsNoticed`
+**Test:** `DamagedLogTest.versionBehindTheDamageIsNotMadeAgain`, `everyDamagedByteIsNoticed`, `logWithoutItsSnapshotLacksSomething`, `SeatFoldersTest.segmentThatGrowsWhileItIsReadIsNotTakenForDamaged`
 
 An independent model-run tester of the fixes found it, in two runs of two. Of three voters one lagged, one was lost, and the third had a bad byte in its log and another in its saved state. The cluster resumed at version 1 without the leap, and made a second version 2. The first test shows that it needs no `--recover`: a lone voter did the same.
 
@@ -15,3 +15,5 @@ An independent model-run tester of the fixes found it, in two runs of two. Of th
 **Cost.** A torn end counts as damage, since a spoilt last entry may have been acknowledged. So a power cut in the middle of a write on a majority of the voters, or on the only one, makes the version leap by 1,000,000 though nothing was lost.
 
 **Left.** A log whose last entries are all zeros or cut off between two entries is a rolled-back one, which no node can tell by itself.
+
+**What its own tester found.** An independent model-run tester showed two faults in this fix. A log whose snapshot file was gone still counted as that of a voter not yet admitted; entries without a snapshot now count as a loss. And `purge --verify --wait 0` gave a false alarm in one call of ten, since the check read the live segment a second time and took a new entry for damage; it now measures the segment first. Each has a test that failed before.

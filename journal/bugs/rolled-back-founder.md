@@ -23,3 +23,5 @@ Two independent model-run testers, of the operator's tools and of durability, fo
 **Cost.** A cluster of one or two voters does not restart while a `--join` node that it never listed is silent. Nodes that left before this release are not remembered. A lone node without seeds listens for 6 s, or 0.7 s with one copy.
 
 **Left.** With no seeds and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
+
+An independent model-run tester checked that argument. It holds for the same disk, options and silence. A mark outside the folder would help a founder that has a `--token-file` elsewhere and no seeds; that was not built.

@@ -55,7 +55,7 @@ record Surplus(Catalog catalog, Holders holders, Heat heat, Tasks tasks) {
   /** Stand-ins will do for this, since a node that is wanted may have no room. */
   private boolean releaseDrained(Survey survey, Range range) {
     List<String> staying = survey.staying(range);
-    List<String> leaving = survey.live(range).stream().filter(n -> !staying.contains(n)).toList();
+    List<String> leaving = range.getReplicasList().stream().filter(survey::isDraining).toList();
     if (leaving.isEmpty() || staying.size() < survey.copies()) {
       return false;
     }

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.replica.Placement;
+import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Range;
 
 /**
@@ -38,6 +39,11 @@ record Survey(String self, CatalogState state, Placement placement, List<Range> 
     return placement.wanted(range).stream()
         .filter(node -> placement.isUp(node) && !replicas.contains(node))
         .toList();
+  }
+
+  boolean isDraining(String node) {
+    NodeRecord record = state.nodes().get(node);
+    return record != null && record.getDraining();
   }
 
   boolean holds(Range range) {

@@ -25,6 +25,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.Ranges;
@@ -281,8 +283,9 @@ class UpkeepTest {
     }
   }
 
-  @Test
-  void drainGoesElsewhereWhenANodeTakesNoFiles() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainGoesElsewhereWhenANodeTakesNoFiles(boolean lost) {
     for (int full = 1; full < 4; full++) {
       try (var test = new SteppedCluster(folder.resolve("full-" + full), 4, LARGE)) {
         test.load();
@@ -293,6 +296,9 @@ class UpkeepTest {
                 throw new SeqshardException(ErrorCode.UNAVAILABLE, "No space left on device");
               }
             };
+        if (lost) {
+          test.node(0).kill();
+        }
         test.drain(0, true);
 
         for (int tries = 0; tries < 8; tries++) {

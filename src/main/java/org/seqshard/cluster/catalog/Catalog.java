@@ -47,7 +47,7 @@ public interface Catalog {
   /** The same for this node's own holds. */
   long oldestOwnIndex();
 
-  /** Who may have the files of a range of an earlier state: its replicas then, and its last. */
+  /** Who may have the files of a range of an earlier state: its replicas then, and later ones. */
   List<String> holdersOf(Range earlier);
 
   /** Whether this node leads the voters. Two may think so for a moment, so it is only a hint. */

@@ -31,7 +31,7 @@ public final class KeptFiles {
     seenIndex = state.index();
   }
 
-  private static boolean isKept(Range old, CatalogState state) {
+  static boolean isKept(Range old, CatalogState state) {
     return state
         .range(old.getId())
         .filter(now -> now.getFilesList().containsAll(old.getFilesList()))

@@ -161,7 +161,10 @@ public final class Gateway {
   /** A query may run for a day, and outlast all the replicas that its state names. */
   private Route renewed(Route route) {
     Route now = currentLayout().route(route.range().getId(), _ -> true);
-    return route.alsoOn(now == null ? links(catalog.holdersOf(route.range())) : now.replicas());
+    return route.alsoOn(
+        now != null && now.whole().equals(route.whole())
+            ? now.replicas()
+            : links(catalog.holdersOf(route.range())));
   }
 
   Layout currentLayout() {

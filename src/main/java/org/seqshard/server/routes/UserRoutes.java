@@ -140,11 +140,17 @@ public record UserRoutes(Catalog catalog, Path spareTokens) {
   }
 
   /** Adds a line, since a call that is then refused must not displace the token in force. */
-  private void keepSpare(String token) throws IOException {
+  private void keepSpare(String token) {
     try (OutputStream out = OwnerOnly.append(spareTokens)) {
-      out.write((token + "\n").getBytes(UTF_8));
+      // A full disk may have cut the last line short.
+      out.write(("\n" + token).getBytes(UTF_8));
+      Disk.syncWithParents(spareTokens);
+    } catch (IOException e) {
+      throw new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "This node cannot write a spare of your new token. Ask another, or give a change_id.",
+          e);
     }
-    Disk.syncWithParents(spareTokens);
   }
 
   private static ByteString hash(NewToken token) {

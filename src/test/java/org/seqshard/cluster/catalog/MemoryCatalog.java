@@ -31,7 +31,7 @@ public final class MemoryCatalog {
   private final List<Consumer<CatalogState>> listeners = new ArrayList<>();
   private final Map<String, Duration> down = new HashMap<>();
   private final Queue<Long> held = new PriorityQueue<>();
-  private final LastReplicas lastReplicas = new LastReplicas();
+  private final FormerReplicas formerReplicas = new FormerReplicas();
   private CatalogState state;
 
   /** Gives the state that holds show, which in a real cluster lags behind the newest. */
@@ -45,7 +45,7 @@ public final class MemoryCatalog {
   public MemoryCatalog(Settings settings, List<String> nodes) {
     var admin = Tokens.user("admin", UserRecord.Role.ADMIN, ADMIN_TOKEN);
     state = CatalogState.found(1, settings, record(nodes.getFirst()), admin);
-    listeners.add(lastReplicas::follow);
+    listeners.add(next -> formerReplicas.follow(next, held.isEmpty() ? next.index() : held.peek()));
     nodes.forEach(this::join);
   }
 
@@ -115,7 +115,7 @@ public final class MemoryCatalog {
 
     @Override
     public List<String> holdersOf(Range earlier) {
-      return lastReplicas.holdersOf(earlier);
+      return formerReplicas.holdersOf(earlier);
     }
 
     @Override

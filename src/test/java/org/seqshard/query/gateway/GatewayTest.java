@@ -36,8 +36,10 @@ import org.seqshard.common.engine.Engine;
 import org.seqshard.formats.sheet.SampleInput;
 import org.seqshard.formats.text.InputFile;
 import org.seqshard.ingest.LoadCluster;
+import org.seqshard.wire.Command;
 import org.seqshard.wire.JoinNode;
 import org.seqshard.wire.Measure;
+import org.seqshard.wire.Range;
 import org.seqshard.wire.Scan;
 
 class GatewayTest {
@@ -75,7 +77,7 @@ class GatewayTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void workFindsTheLastReplicasOfARangeThatHasMoved(boolean ended) throws IOException {
+  void workFindsTheFormerReplicasOfARangeThatHasMoved(boolean ended) throws IOException {
     try (var cluster = new LoadCluster(folder, 4)) {
       LoadCluster.Node node = cluster.nodes.getFirst();
       LoadCluster.Node gone = cluster.nodes.getLast();
@@ -104,6 +106,28 @@ class GatewayTest {
         var backup = new ByteArrayOutputStream();
         cluster.backups().write(Optional.empty(), Set.of(), backup);
         assertArrayEquals(whole.toByteArray(), backup.toByteArray());
+      }
+    }
+  }
+
+  @Test
+  void queryFindsTheReplicasThatHadItsFilesBeforeAMergeAndAMove() {
+    try (var cluster = new LoadCluster(folder, 4)) {
+      LoadCluster.Node node = cluster.nodes.getFirst();
+      LoadCluster.Node gone = cluster.nodes.getLast();
+      gone.kill();
+      var _ = cluster.load(List.of(SAMPLE));
+      var image = cluster.catalog.state().toImage().toBuilder();
+      image.getRangesBuilderList().forEach(range -> range.clearReplicas().addReplicas(gone.name));
+      CatalogState held = CatalogState.of(image.build());
+
+      try (var _ = cluster.catalog.at(node.name).hold()) {
+        image.getRangesBuilderList().forEach(Range.Builder::clearFiles);
+        cluster.catalog.replace(CatalogState.of(image.build()));
+        cluster.catalog.submit(Command.newBuilder().setRaiseFence(1)).orThrow();
+
+        Engine engine = engine(node, cluster, held, new Cancellation(), Account.NONE);
+        assertEquals(2L, hits(engine, "GATTACAGATT"));
       }
     }
   }

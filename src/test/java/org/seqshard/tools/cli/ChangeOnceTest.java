@@ -228,10 +228,24 @@ class ChangeOnceTest {
         assertEquals(0, renewed.versions().versions().getLast().version());
         renewed.send(Call.post("/v1/users?name=other&role=admin&replace=true")).close();
       }
-      assertEquals(1, Files.readAllLines(spares).size());
+      assertEquals(1, Files.readString(spares).strip().lines().count());
       assertEquals(
           "rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(spares)));
       assertThrows(SeqshardException.class, lone::status);
+    }
+  }
+
+  @Test
+  void nodeThatCannotKeepASpareTokenSendsItsCallerElsewhere() throws IOException {
+    try (var lone = new TestCluster(folder.resolve("unwritable"), 1)) {
+      Files.createDirectory(lone.folder(0).resolve("spare-tokens"));
+      Call replace = Call.post("/v1/users?name=admin&role=admin&replace=true");
+
+      var refusal =
+          assertThrows(SeqshardException.class, () -> lone.client().send(lone.url(0), replace));
+
+      assertEquals(ErrorCode.UNAVAILABLE, refusal.code());
+      assertEquals(0, lone.status().version());
     }
   }
 

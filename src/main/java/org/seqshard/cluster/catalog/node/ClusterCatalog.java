@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.FormerReplicas;
 import org.seqshard.cluster.catalog.Ids;
-import org.seqshard.cluster.catalog.LastReplicas;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.catalog.images.ImageShelf;
@@ -56,7 +56,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   private final ExecutorService applier = Executors.newSingleThreadExecutor(threads("catalog"));
   private final ExecutorService voting = Executors.newCachedThreadPool(threads("catalog-voter"));
   private final History history = new History();
-  private final LastReplicas lastReplicas = new LastReplicas();
+  private final FormerReplicas formerReplicas = new FormerReplicas();
   private final NodeRecord record;
   private final NodeFolder folder;
   private final Follower follower;
@@ -173,8 +173,8 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     keeper.goOnWithoutLostVoters(false);
     discovery.noteJoined();
     peerService.startForecasts();
-    history.onChange(lastReplicas::follow);
     history.onChange(watch.holds()::learn);
+    history.onChange(state -> formerReplicas.follow(state, oldestOwnIndex()));
     history.onChange(watch::noteNewRuns);
     joined = true;
     watch.keepLeases();
@@ -318,7 +318,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   @Override
   public List<String> holdersOf(Range earlier) {
-    return lastReplicas.holdersOf(earlier);
+    return formerReplicas.holdersOf(earlier);
   }
 
   @Override

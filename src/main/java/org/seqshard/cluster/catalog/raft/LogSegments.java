@@ -2,7 +2,6 @@ package org.seqshard.cluster.catalog.raft;
 
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -34,7 +33,9 @@ final class LogSegments {
             .toList();
     boolean whole = true;
     for (LogSegmentPath segment : segments) {
-      var end = new AtomicLong();
+      // First, since the log may be growing.
+      long written = writtenBytes(segment.getPath());
+      var end = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
       LogSegment.readSegmentFile(
           segment.getPath().toFile(),
           segment.getStartEnd(),
@@ -42,7 +43,7 @@ final class LogSegments {
           CorruptionPolicy.WARN_AND_RETURN,
           null,
           reader.andThen(entry -> end.addAndGet(storedBytes(entry))));
-      whole &= isBlankFrom(segment.getPath(), SegmentedRaftLogFormat.getHeaderLength() + end.get());
+      whole &= end.get() >= written;
     }
     return whole;
   }
@@ -53,12 +54,16 @@ final class LogSegments {
     return CodedOutputStream.computeUInt32SizeNoTag(size) + size + Integer.BYTES;
   }
 
-  /** Ratis alone would not tell: it takes a length that points past the file for the log's end. */
-  private static boolean isBlankFrom(Path segment, long offset) throws IOException {
-    try (InputStream in = Files.newInputStream(segment)) {
-      in.skipNBytes(Math.min(offset, Files.size(segment)));
-      byte[] rest = in.readAllBytes();
-      return SegmentedRaftLogFormat.isTerminator(rest, 0, rest.length);
+  /**
+   * Without the zeros at its end. Ratis alone would not tell that it stopped short of that: it
+   * takes a length that points past the file for the log's end.
+   */
+  private static long writtenBytes(Path segment) throws IOException {
+    byte[] bytes = Files.readAllBytes(segment);
+    int end = bytes.length;
+    while (end > 0 && SegmentedRaftLogFormat.isTerminator(bytes[end - 1])) {
+      end--;
     }
+    return end;
   }
 }

@@ -27,12 +27,10 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder) {
+  static RaftProperties of(Path folder, long leastFreeBytes) {
     var properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-    // A node with a full disk declines its seat, and another is asked.
-    RaftServerConfigKeys.setStorageFreeSpaceMin(
-        properties, SizeInBytes.valueOf(Seat.LEAST_FREE_BYTES));
+    RaftServerConfigKeys.setStorageFreeSpaceMin(properties, SizeInBytes.valueOf(leastFreeBytes));
 
     long election = LONGEST_ELECTION_TIMEOUT.toMillis();
     Rpc.setTimeoutMin(properties, millis(election / 2));

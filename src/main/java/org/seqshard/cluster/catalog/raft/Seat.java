@@ -47,7 +47,7 @@ public final class Seat implements AutoCloseable {
   /** The log is deleted a segment at a time, and a segment ends once it is this long. */
   public static final int SEGMENT_BYTES = 1 << 20;
 
-  /** With less on its disk, a node takes no seat. */
+  /** With less on its disk, a node declines a seat in a running group, and another is asked. */
   public static final long LEAST_FREE_BYTES = 16 << 20;
 
   private static final int SNAPSHOT_MILLIS = 10_000;
@@ -70,7 +70,7 @@ public final class Seat implements AutoCloseable {
     this.machine = new LedgerMachine(group.hasLedger() ? group.getLedger() : null, committed);
     this.groupId = RaftGroupId.valueOf(new UUID(generation, 0));
     Path folder = folders.create(generation);
-    var properties = RatisSettings.of(folder);
+    var properties = RatisSettings.of(folder, group.hasLedger() ? 0 : LEAST_FREE_BYTES);
     this.server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(self.getId()))

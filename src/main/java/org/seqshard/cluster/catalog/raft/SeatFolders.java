@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
@@ -157,11 +158,15 @@ public final class SeatFolders {
       log = replay(folder);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Ignoring the catalog log in {}: {}", folder, e.getMessage());
-      log = Remains.newBuilder().setGeneration(generation(folder)).setLacksLog(true);
+      log = lacking(folder);
     }
     return log.getLacksLog() && !canRead(folder)
         ? log.clearLedger().setUnreadable(true).build()
         : log.build();
+  }
+
+  private static Remains.Builder lacking(Path folder) {
+    return Remains.newBuilder().setGeneration(generation(folder)).setLacksLog(true);
   }
 
   private static boolean canRead(Path folder) {
@@ -179,7 +184,10 @@ public final class SeatFolders {
     Optional<Path> snapshot =
         snapshots(folder).stream().max(Comparator.comparing(SeatFolders::end));
     if (snapshot.isEmpty()) {
-      return Remains.newBuilder();
+      // A seat gets a snapshot before any entry.
+      var hasEntries = new AtomicBoolean();
+      var _ = LogSegments.read(files(folder), _ -> hasEntries.set(true));
+      return hasEntries.get() ? lacking(folder) : Remains.newBuilder();
     }
     var replay = new Replay(snapshot.get());
     boolean whole = LogSegments.read(files(folder), replay::accept);

@@ -29,6 +29,12 @@ class DamagedLogTest {
     }
   }
 
+  private Path snapshot() throws IOException {
+    try (var paths = Files.walk(root)) {
+      return paths.filter(p -> p.toString().matches(".*snapshot[._\\d]+")).collect(onlyElement());
+    }
+  }
+
   /** Without the zeros that reserve room for more entries. */
   private static int written(Path segment) throws IOException {
     byte[] bytes = Files.readAllBytes(segment);
@@ -65,18 +71,23 @@ class DamagedLogTest {
   }
 
   @Test
+  void logWithoutItsSnapshotLacksSomething() throws IOException {
+    try (var nodes = Nodes.withOneCopy(root, 1)) {
+      nodes.commit(0);
+    }
+    Files.delete(snapshot());
+
+    assertTrue(new SeatFolders(root.resolve("node-0/seats")).best().getLacksLog());
+  }
+
+  @Test
   void damagedSnapshotMayHoldPurgedRecords() throws IOException {
     try (var nodes = Nodes.withOneCopy(root, 1)) {
       nodes.commit(0);
     }
     var seats = new SeatFolders(root.resolve("node-0/seats"));
     assertFalse(seats.holdRecordsBefore(0));
-    try (var paths = Files.walk(root)) {
-      flip(
-          paths.filter(p -> p.toString().matches(".*snapshot[._\\d]+")).collect(onlyElement()),
-          40,
-          1);
-    }
+    flip(snapshot(), 40, 1);
 
     assertTrue(seats.holdRecordsBefore(0));
   }

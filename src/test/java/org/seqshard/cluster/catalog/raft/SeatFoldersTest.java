@@ -3,16 +3,45 @@ package org.seqshard.cluster.catalog.raft;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.primitives.Bytes;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.io.function.Uncheck;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.wire.LedgerImage;
 
 class SeatFoldersTest {
+  /** The new bytes lie in the part that the reader has already passed or buffered. */
+  @Test
+  void segmentThatGrowsWhileItIsReadIsNotTakenForDamaged(@TempDir Path root) throws IOException {
+    Path segment = root.resolve("log_inprogress_1");
+    int header = SegmentedRaftLogFormat.getHeaderLength();
+    try (var log =
+        new SegmentedRaftLogOutputStream(
+            segment.toFile(), false, 1 << 16, 1 << 10, ByteBuffer.allocate(1 << 12))) {
+      log.write(LogEntryProto.newBuilder().setTerm(1).setIndex(1).build());
+    }
+    byte[] one = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOf(one, 1 << 10));
+    byte[] two = Bytes.concat(one, Arrays.copyOfRange(one, header, one.length));
+
+    assertTrue(
+        LogSegments.read(
+            List.of(segment),
+            _ -> Uncheck.run(() -> Files.write(segment, two, StandardOpenOption.WRITE))));
+  }
+
   @Test
   void lookForPurgedRecordsMakesNoCopyOfTheCatalog(@TempDir Path root) throws IOException {
     var image = LedgerImage.newBuilder();
