@@ -56,11 +56,18 @@ final class Membership {
         }
       }
       String movedFrom = byFolder.put(node.getFolder(), node.getName());
+      NodeRecord.Builder joined = joined(node, before, draft.head.getIndex());
       if (movedFrom != null) {
-        nodes.remove(movedFrom);
+        NodeRecord moved = nodes.remove(movedFrom);
         holdings.put(movedFrom, Map.of());
+        if (moved != null && moved.getDraining() && draft.follows(Rules.FORMAT_3)) {
+          joined
+              .setDraining(true)
+              .addAllDrainedAs(moved.getDrainedAsList())
+              .addDrainedAs(movedFrom);
+        }
       }
-      nodes.put(node.getName(), joined(node, before, draft.head.getIndex()));
+      nodes.put(node.getName(), joined.build());
       holdings.put(node.getName(), join.getHoldingsMap());
     }
     require(!holdings.isEmpty(), "The node has joined again since.");
@@ -70,13 +77,14 @@ final class Membership {
     orphanBuild(draft);
   }
 
-  private static NodeRecord joined(NodeRecord node, @Nullable NodeRecord before, long index) {
+  private static NodeRecord.Builder joined(
+      NodeRecord node, @Nullable NodeRecord before, long index) {
     var joined = node.toBuilder().setJoinedIndex(index).setSinceIndex(index).clearGroups();
     if (before != null) {
       joined.setDraining(before.getDraining()).setSinceIndex(before.getSinceIndex());
-      joined.addAllGroups(before.getGroupsList());
+      joined.addAllGroups(before.getGroupsList()).addAllDrainedAs(before.getDrainedAsList());
     }
-    return joined.build();
+    return joined;
   }
 
   /** Makes each of the nodes a replica of exactly the ranges whose fingerprints it has. */

@@ -117,8 +117,16 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     exchange.sendJson(drainOf(left ? node : known(node)));
   }
 
-  private Drain drainOf(String node) {
+  private Drain drainOf(String named) {
     CatalogState state = catalog.current();
+    String node =
+        state.nodes().values().stream()
+            .filter(
+                moved ->
+                    moved.getDrainedAsList().contains(named) && !state.nodes().containsKey(named))
+            .map(NodeRecord::getName)
+            .findAny()
+            .orElse(named);
     boolean left = !state.nodes().containsKey(node);
     boolean empty = left || (state.drainedNodes().contains(node) && !state.voters().contains(node));
     if (left || !catalog.isUp(node)) {

@@ -2,16 +2,20 @@ package org.seqshard.tools.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.server.TestCluster;
+import org.seqshard.server.routes.ClusterRoutes.Drain;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
@@ -59,6 +63,25 @@ class DrainTest {
       }
 
       assertEquals(ExitCode.OK, drain(cluster, 60));
+    }
+  }
+
+  @Test
+  void drainFollowsAFolderToItsNewName() throws IOException {
+    try (var cluster = new TestCluster(folder, 4)) {
+      cluster
+          .client()
+          .administer(Call.post("/v1/drain").with("node", cluster.name(3)), Drain.class);
+      cluster.stop(3);
+      Files.move(cluster.folder(3), cluster.folder(4));
+
+      cluster.start(4);
+
+      Call report = Call.get("/v1/drain").with("node", cluster.name(3));
+      CatalogState state = cluster.node(4).catalog().current();
+      Drain drain = cluster.client().send(report.with("index", state.index())).json(Drain.class);
+      assertEquals(cluster.name(4), drain.node());
+      assertTrue(state.drainedNodes().contains(cluster.name(4)));
     }
   }
 
