@@ -36,3 +36,5 @@ Thirteen of the new cases failed without the fix. The tester's script was lost w
 A second such tester then lost a promoter where one gene's `Name` was also the shared ID, or the first row had none. The fix had compared the region's name, which falls back to the ID. It now compares the names that the rows give, and a gene remembers the first.
 
 One check of that tester's script still fails, on purpose. It wants a promoter of its own for a row that has the shared ID and no `Name`. GFF3 says that such a row is part of the same feature, so it joins the first named gene.
+
+A third tester's leads, both shown against 0.2.0: genes with one ID that differed only in `locus_tag` or `gene_id` got one promoter, and a BED whose column 6 was `1.0` in its first 200 rows was refused as strands of another spelling. Each of the three labels now parts genes. `1.0` counts as a strand only beside `-1.0` or the like, and any other value in the column ends that suspicion. Six new cases of `geneInPartsHasOnePromoter` and `measureInColumnSixIsKept` failed without this. That tester's lead of `pos` and `neg` was already refused; `positive` and `negative` may be labels, and stay an attribute.

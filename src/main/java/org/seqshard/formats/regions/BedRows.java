@@ -29,9 +29,9 @@ final class BedRows implements RowParser {
   private final int ownColumns;
   private final List<String> laterNames;
   private final boolean stranded;
-  private final boolean mayBeStranded;
   private final int width;
   private final boolean peaks;
+  private boolean mayBeStranded;
   private boolean mayBeGraph;
   private int leastWidth;
   private int mostWidth = Integer.MAX_VALUE;
@@ -55,21 +55,17 @@ final class BedRows implements RowParser {
                 ? BED12_COLUMNS
                 : List.of();
     List<String> sixth = rows.stream().map(row -> cell(row, 5)).toList();
-    List<String> rest =
-        sixth.stream()
-            .filter(cell -> !isStrand(cell) && !OTHER_STRANDS.matcher(cell).matches())
-            .toList();
     this.stranded =
         ownColumns == 6
             && (sixth.contains("+")
                 || sixth.contains("-")
-                || rest.isEmpty()
+                || sixth.stream().allMatch(cell -> looksLikeStrand(cell) && !cell.equals("1.0"))
                 || (header != null
                     && header.namesStrands()
                     && sixth.stream()
                         .anyMatch(
                             cell -> !isStrand(cell) && !UNKNOWN_STRAND.matcher(cell).matches())));
-    this.mayBeStranded = rest.stream().allMatch(UNKNOWN_STRAND.asMatchPredicate());
+    this.mayBeStranded = sixth.stream().allMatch(BedRows::mayBeStrand);
     if (header != null
         && rows.stream().allMatch(BedRows::hasValue)
         && rows.stream().anyMatch(row -> Fields.number(row.get(3)) != null)) {
@@ -115,6 +111,7 @@ final class BedRows implements RowParser {
             : null;
     String strand = ownColumns == 6 ? cell(cells, 5) : ".";
     if (!isStrand(strand)) {
+      mayBeStranded = mayBeStranded && mayBeStrand(strand);
       // Ones and zeros alone are more likely counts.
       if (stranded
           || (mayBeStranded
@@ -166,6 +163,14 @@ final class BedRows implements RowParser {
         && Fields.isDigits(row.get(9))
         && BLOCKS.matcher(row.get(10)).matches()
         && BLOCKS.matcher(row.get(11)).matches();
+  }
+
+  private static boolean mayBeStrand(String cell) {
+    return looksLikeStrand(cell) || UNKNOWN_STRAND.matcher(cell).matches();
+  }
+
+  private static boolean looksLikeStrand(String cell) {
+    return isStrand(cell) || OTHER_STRANDS.matcher(cell).matches();
   }
 
   private static boolean isStrand(String cell) {

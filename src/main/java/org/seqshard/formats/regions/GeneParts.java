@@ -2,6 +2,7 @@ package org.seqshard.formats.regions;
 
 import com.google.common.primitives.Ints;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -19,6 +20,10 @@ import org.seqshard.formats.text.Refusal;
 final class GeneParts {
   private static final long MOST_WAITING_BYTES = 16 << 20;
 
+  /** What tells genes apart beside their IDs, each by the attributes that may give it. */
+  private static final List<List<String>> LABELS =
+      List.of(List.of("Name", "gene_name", "gene"), List.of("locus_tag"), List.of("gene_id"));
+
   /**
    * One row of a gene.
    *
@@ -28,7 +33,7 @@ final class GeneParts {
   record Part(Row row, long length, boolean wraps, long line) {}
 
   private record Gene(
-      Part first, @Nullable String name, long start, long end, int parts, boolean numbered) {}
+      Part first, Map<String, String> labels, long start, long end, int parts, boolean numbered) {}
 
   private final SequencedMap<String, Gene> waiting = new LinkedHashMap<>();
   private final SeenNames seen = new SeenNames();
@@ -49,15 +54,17 @@ final class GeneParts {
     String id = identity(row.attributes());
     String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
     Gene gene = waiting.get(key);
-    if (gene != null && isAnother(gene, row)) {
-      key += "\t" + name(row);
+    for (String label = differingLabel(gene, row);
+        label != null;
+        label = differingLabel(gene, row)) {
+      key += "\t" + label;
       gene = waiting.get(key);
     }
     if (gene != null) {
       waitingBytes -= gene.first.row.bytes();
       gene = joined(gene, part);
     } else if (id == null || seen.add(key)) {
-      gene = new Gene(part, name(row), row.start(), row.end(), 1, number(row) != null);
+      gene = new Gene(part, labels(row), row.start(), row.end(), 1, number(row) != null);
     } else {
       throw new Refusal(
           "%s has another row more than 16 MiB of genes earlier. Sort the file by position."
@@ -84,14 +91,27 @@ final class GeneParts {
         Stream.of("ID", "transcript_id", "gene_id").limit(attributes.containsKey("part") ? 3 : 1));
   }
 
-  /** Annotations that were joined use each other's IDs, for genes with other names. */
-  private static boolean isAnother(Gene gene, Row row) {
-    String name = name(row);
-    return number(row) == null && name != null && gene.name != null && !name.equals(gene.name);
+  /** Annotations that were joined use each other's IDs, for genes with other names or tags. */
+  private static @Nullable String differingLabel(@Nullable Gene gene, Row row) {
+    if (gene != null && number(row) == null) {
+      for (var label : labels(row).entrySet()) {
+        if (!gene.labels.getOrDefault(label.getKey(), label.getValue()).equals(label.getValue())) {
+          return label.toString();
+        }
+      }
+    }
+    return null;
   }
 
-  private static @Nullable String name(Row row) {
-    return firstOf(row.attributes(), Stream.of("Name", "gene_name", "gene"));
+  private static Map<String, String> labels(Row row) {
+    Map<String, String> labels = new LinkedHashMap<>();
+    for (List<String> keys : LABELS) {
+      String value = firstOf(row.attributes(), keys.stream());
+      if (value != null) {
+        labels.put(keys.getFirst(), value);
+      }
+    }
+    return labels;
   }
 
   private static @Nullable String firstOf(Map<String, String> attributes, Stream<String> keys) {
@@ -125,9 +145,11 @@ final class GeneParts {
     } else {
       earlier = row.strand() == Strand.PLUS ? row.start() < first.start() : row.end() > first.end();
     }
+    Map<String, String> labels = labels(row);
+    labels.putAll(gene.labels);
     return new Gene(
         earlier ? part : gene.first,
-        gene.name == null ? name(row) : gene.name,
+        labels,
         Math.min(gene.start, row.start()),
         Math.max(gene.end, row.end()),
         gene.parts + 1,

@@ -120,6 +120,18 @@ class MisreadRegionsTest {
     assertEquals(read(file, clean), read(file, saved));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.0", "1.0 0.5", "0.0 0.5 -1.0", "1.0 2.5 -1.0"})
+  void measureInColumnSixIsKept(String values) throws IOException {
+    List<String> cells = List.of(values.split(" ", -1));
+    String row = "chr1|1|2|a|0|%s\n";
+    String text =
+        row.formatted(cells.getFirst()).repeat(300)
+            + cells.stream().map(row::formatted).collect(Collectors.joining());
+
+    assertEquals(cells.getLast(), read("a", text).getLast().attributes().get("column6"));
+  }
+
   @Test
   void quotedContigIsNoComment() throws IOException {
     assertEquals("#1", read("a", "\"#1\"|1|2").getFirst().chrom());
@@ -145,6 +157,8 @@ class MisreadRegionsTest {
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
         arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:2: strand \"F\""),
         arguments("a", "chr1|1|2|a|0|0\n".repeat(300) + "chr1|1|2|b|0|-1.0", "a:301: strand"),
+        arguments("a", "chr1|1|2|a|0|1.0\nchr1|1|2|b|0|-1.0", "strand \""),
+        arguments("a", "chr1|1|2|a|0|1.0\n".repeat(300) + "chr1|1|2|b|0|-1.0", "strand \""),
         arguments("a", "chr1|1|2|a|0|pos\nchr1|1|2|b|0|neg", "a:1: strand"),
         arguments("a", "c|start|end|name|score|strand\nchr1|1|2|a|0|W", "a:2: strand"),
         arguments("a", "chr|start|end|id|gene|kind|strand\nchr1|1|2|a|b|c|+", "in column 7"),
@@ -266,6 +280,9 @@ class MisreadRegionsTest {
         "+|.|ID=. +|.|ID=. 90-105,290-305",
         "+|.|ID=g;Name=a -|.|ID=g;Name=b 90-105,395-410",
         "+|.|ID=g;Name=a +|.|ID=g 90-105",
+        "+|.|ID=g;locus_tag=a +|.|ID=g;locus_tag=b 90-105,290-305",
+        "+|.|ID=g;Name=n;gene_id=a -|.|ID=g;Name=n;gene_id=b 90-105,395-410",
+        "+|.|ID=g;Name=n;locus_tag=a +|.|ID=g;locus_tag=a;gene_id=b 90-105",
         "+|.|ID=g;Name=g +|.|ID=g;Name=b 90-105,290-305",
         "+|.|ID=g;Name=a;part=1 +|.|ID=g;Name=b;part=2 90-105"
       })
