@@ -88,10 +88,10 @@ async function plotted(page) {
   };
 }
 
-async function downloaded(page, format) {
+async function downloaded(page, format, encoding = "utf8") {
   await page.getByLabel("Format").selectOption(format);
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Download")]);
-  return readFile(await download.path(), "utf8");
+  return readFile(await download.path(), encoding);
 }
 
 async function found(page, terms) {
@@ -144,22 +144,46 @@ async function openUnsteady() {
 test("a download holds the rows on the screen", async () => {
   const page = await openUnsteady();
 
-  for (const format of ["tsv", "csv", "json"]) {
+  for (const format of ["tsv", "csv", "json", "bed", "arrow"]) {
     assert.match(await downloaded(page, format), /s1/);
     assert.ok(await page.locator("#rerun").isHidden());
   }
 });
 
-test("known bug: a bed or arrow download may hold other rows than the screen", async () => {
-  const page = await openUnsteady();
+/** One text, on each of 4^n rows. */
+const manyRows = (
+  n,
+) => `SELECT a.sample AS chrom, 0 AS chrom_start, row_number() OVER () AS chrom_end,
+  '${"é".repeat(40)}' AS name FROM ${[..."abcdefghi"].slice(0, n).map((name) => `samples ${name}`)}`;
 
-  for (const format of ["bed", "arrow"]) {
-    assert.match(await downloaded(page, format), /s2/);
-    assert.ok(await page.getByText("runs the query again").isVisible());
-  }
+test("known bug: the download of over 200,000 rows may hold other rows than the screen", async () => {
+  const page = await open(link(manyRows(9)));
+  await page.getByText("runs the query again").waitFor();
+  await page.route(isQuery, (route) => route.continue({ postData: "SELECT 'other' AS x" }));
+
+  assert.equal(await downloaded(page, "tsv"), "x\nother\n");
 });
 
-test("the page writes the same files as the node", async () => {
+test("an answer that is converted in several pieces makes one file", async () => {
+  const sql = `${manyRows(7)} ORDER BY chrom_end`.replace("a.sample", "'c'");
+  const page = await open(link(sql));
+  await shownAsTsv(page);
+  for (const format of ["tsv", "csv", "bed"]) {
+    assert.equal(
+      await downloaded(page, format),
+      await ask(`/v1/query?format=${format}`, "POST", sql),
+    );
+  }
+
+  const arrow = await downloaded(page, "arrow", "latin1");
+  const end = "\xff\xff\xff\xff\0\0\0\0";
+  assert.equal(arrow.split("chrom_start").length - 1, 1);
+  assert.equal(arrow.split("\xc3\xa9".repeat(40)).length - 1, 4 ** 7);
+  assert.ok(arrow.endsWith(end) && arrow.length % 8 === 0);
+  assert.ok(!arrow.includes(`${end}\xff\xff\xff\xff`));
+});
+
+test("the page saves the same files as the node gives", async () => {
   const values = `NULL, '', ' =1', '-', '-1e5', '-x', '@a', 'a\tb\nc\\', 'é😀', '[1,"', '007', TRUE,
     9007199254740993, -1, 1e0, 0e0, 1e7, 1.5e-5, 1e-6, 1e15, -0.25, '-.', '+e5', '-Infinity',
     CAST('-Infinity' AS DOUBLE)`;
@@ -171,7 +195,7 @@ test("the page writes the same files as the node", async () => {
   ]) {
     const page = await open(link(sql));
     await shownAsTsv(page);
-    for (const format of ["tsv", "csv", "json"]) {
+    for (const format of ["tsv", "csv", "json", "arrow"]) {
       assert.equal(
         await downloaded(page, format),
         await ask(`/v1/query?format=${format}`, "POST", sql),
@@ -286,7 +310,7 @@ test("the cluster page says whose queries it lists", async () => {
 });
 
 test("a download that fails is not blamed on the answer", async () => {
-  const page = await open(link("SELECT locus FROM regions"));
+  const page = await open(link(manyRows(9)));
   const before = await shownAsTsv(page);
   const failsLate = `SELECT locus, 1 / (n - 60000) FROM (SELECT locus, row_number() OVER () AS n
     FROM regions, ${[..."abcdefgh"].map((name) => `samples ${name}`)})`;

@@ -141,7 +141,7 @@ test("a slow download is named for the version that it holds", async () => {
   const page = await open(`${link(sql)}&version=1`);
   await shownAsTsv(page);
   const held = [];
-  await page.route(/format=bed/, (route) => held.push(route));
+  await page.route(/format=bed/, (route) => (held.length ? route.continue() : held.push(route)));
   await page.getByLabel("Format").selectOption("bed");
   await page.getByRole("button", { name: "Download" }).click();
   await page.getByLabel("Version").fill("2");

@@ -2,16 +2,20 @@
 
 **State:** partly fixed
 
-**Test:** `e2e/console-tls.test.js`: "a download holds the rows on the screen", "the page writes the same files as the node", "known bug: a bed or arrow download may hold other rows than the screen"
+**Test:** `e2e/console-tls.test.js`: "a download holds the rows on the screen", "the page saves the same files as the node gives", "an answer that is converted in several pieces makes one file", "known bug: the download of over 200,000 rows may hold other rows than the screen"; `ApiTest.convertedAnswerIsWhatItsQueryGives`, `.conversionThatWouldFillTheMemoryIsRefused`
 
 A review of the console in a browser found it at `bdbe2ca`.
 
 **Cause.** *Download* ran the query again, and a `LIMIT` without `ORDER BY` may pick other rows each time.
 
-**Fix.** The page writes `tsv`, `csv` and `json` from the answer that it holds. That repeats the node's escaping in `answer.js`, so a test compares the two byte for byte on awkward values. Its first form had a carriage return in the SQL and failed, because a text area turns that into a line feed; that letter is not compared.
+**First fix.** The page wrote `tsv`, `csv` and `json` from the answer that it held. That repeated the node's escaping, so a test compares the two byte for byte on awkward values. Its first form had a carriage return in the SQL and failed, because a text area turns that into a line feed; that letter is not compared.
 
 An independent model-run tester of the clients later saw the two differ in CSV for `-Infinity`, `-.` and `+e5`. That is mended, and those are among the values.
 
 The tests do not wait for chance: they change the query of any second run on its way to the node. At `bdbe2ca` the file held the second run's row.
 
-**Left.** `bed`, `arrow` and answers of over 200,000 rows still run the query again. The page says so beside the answer, which is no fix. It would take an Arrow writer in the page, or a route that converts an answer. The third test asserts that the fault is still there.
+**Fix.** `bed` and `arrow` still ran the query again. Now the page sends the rows that it holds to `POST /v1/convert`, and its own writers are gone. It sends them in pieces of half a million characters, and joins the files without their repeated headers, so an answer may be larger than a request's body. The node admits each piece like a query, and charges its memory before parsing it.
+
+**Tries and wrong guesses.** Charging by the body's size alone would not do: a short value takes thirty times its bytes, and each Arrow column starts with up to 128 KiB. The test of a slow download held back every request for the file. There are now two, so it holds back the first.
+
+**Left.** An answer of over 200,000 rows, which the page says that it has cut off, is downloaded by a second run. So is one with a row of over two million characters, except as `json`. The page says so beside the answer, and the known-bug test asserts it.

@@ -62,6 +62,26 @@ paths:
                   row_count: { type: integer }
         default: { $ref: "#/components/responses/Failure" }
 
+  /v1/convert:
+    post:
+      summary: Write the rows of an answer in another format, without running its query again
+      parameters:
+        - { name: format, in: query, schema: { enum: [tsv, csv, json, bed, arrow, table], default: tsv } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: The columns and rows of an answer in the format json. Numbers may be in quotes.
+              required: [columns, rows]
+              properties:
+                columns: { type: array, items: { type: object } }
+                rows: { type: array, items: { type: array } }
+      responses:
+        "200": { description: "What /v1/query gives for these rows" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /v1/calls:
     get:
       summary: Whether any node is at work on the call that had this id in its header Seqshard-Call

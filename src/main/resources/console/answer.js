@@ -1,8 +1,10 @@
-// Reads an answer in the json format, and writes it out again as the node would.
+// Reads an answer in the json format, and cuts it into pieces for the node to convert.
 
 /** More than any one-row-a-sample answer has; a longer one is cut off here, and downloaded. */
 const MOST_ROWS = 200_000;
-const STRAND_OR_NUMBER = /^[-+]((\d+\.?\d*|\.\d+)(e[-+]?\d+)?)?$/i;
+/** The letters of rows in one request, and in one row: far below a node's limits on a body. */
+const PIECE_LETTERS = 500_000;
+const LONGEST_ROW = 2_000_000;
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|(-?\d[\d.eE+-]*)/g;
 
 /** Gives {json, whole}. JSON.parse takes only a whole text, so a long one is closed after a row. */
@@ -38,15 +40,17 @@ function realText(text) {
   return size === 0 || (size >= 1e-5 && size < 1e15) ? `${Number(text)}` : text;
 }
 
+/** Numbers are kept as text, since a double cannot hold every integer. */
+const parse = (json) =>
+  JSON.parse(json.replace(STRING_OR_NUMBER, (token, number) => (number ? `"${number}"` : token)));
+
 /**
  * Gives {names, numeric, rows, whole, json}. A value is null, text, a boolean, an array or an
- * object. Numbers are kept as text, since a double cannot hold every integer.
+ * object.
  */
 export async function readAnswer(pieces) {
   const { json, whole } = await firstRows(pieces);
-  const { columns, rows } = JSON.parse(
-    json.replace(STRING_OR_NUMBER, (token, number) => (number ? `"${number}"` : token)),
-  );
+  const { columns, rows } = parse(json);
   const types = columns.map(({ type }) => type);
   return {
     names: columns.map(({ name }) => name),
@@ -59,49 +63,24 @@ export async function readAnswer(pieces) {
   };
 }
 
-function cellText(value) {
-  if (value === null) {
-    return "";
+/** Whether the file can be made of the rows that were read. A second run may give other rows. */
+export const holdsAll = ({ whole, json, rows }, format) =>
+  whole &&
+  (format === "json" ||
+    json.length <= LONGEST_ROW ||
+    rows.every((row) => JSON.stringify(row).length <= LONGEST_ROW));
+
+/** Gives the answer as bodies for v1/convert, of which the first has no rows. */
+export function* bodiesOf({ json }) {
+  const { columns, rows } = parse(json);
+  const body = (some) => `{"columns":${JSON.stringify(columns)},"rows":[${some}]}`;
+  yield body([]);
+  for (let next = 0; next < rows.length; ) {
+    const some = [];
+    for (let letters = 0; letters < PIECE_LETTERS && next < rows.length; next++) {
+      some.push(JSON.stringify(rows[next]));
+      letters += some.at(-1).length;
+    }
+    yield body(some);
   }
-  if (typeof value !== "object" || Array.isArray(value)) {
-    return `${value}`;
-  }
-  return Object.entries(value)
-    .map((pair) => pair.map((text) => text.replace(/[%;=]/g, encodeURIComponent)).join("="))
-    .sort()
-    .join(";");
 }
-
-const tsvCell = (value) =>
-  cellText(value).replace(/[\\\t\n\r]/g, (letter) => JSON.stringify(letter).slice(1, -1));
-
-function csvCell(value, row, isNumber) {
-  if (value === null && row.length > 1) {
-    return "";
-  }
-  const text = cellText(value);
-  // biome-ignore lint/suspicious/noControlCharactersInRegex: the node takes these four for spaces.
-  const start = text.replace(/^[\s\x1c-\x1f]+/, "");
-  const isFormula = !isNumber && /^[=+@-]/.test(start) && !STRAND_OR_NUMBER.test(start);
-  const inert = isFormula ? `'${text}` : text;
-  return /^$|[",;]|[^ -\uffff]/.test(inert) ? `"${inert.replaceAll('"', '""')}"` : inert;
-}
-
-const delimited =
-  (cell, separator) =>
-  ({ names, numeric, rows }) =>
-    [names, ...rows]
-      .map((row) => row.map((value, i) => cell(value, row, row !== names && numeric[i])))
-      .map((cells) => `${cells.join(separator)}\n`)
-      .join("");
-
-const WRITERS = {
-  tsv: delimited(tsvCell, "\t"),
-  csv: delimited(csvCell, ","),
-  json: ({ json }) => json,
-};
-
-/** Whether the page can write the file itself. A second run of a query may give other rows. */
-export const canWrite = (answer, format) => answer.whole && format in WRITERS;
-
-export const write = (answer, format) => new Blob([WRITERS[format](answer)]);

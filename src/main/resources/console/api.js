@@ -1,7 +1,9 @@
 // Calls the node that served the page.
 
-import { readAnswer } from "./answer.js";
+import { bodiesOf, readAnswer } from "./answer.js";
 import { watched } from "./silence.js";
+
+const ARROW_END_BYTES = 8;
 
 export const session = {
   token: () => sessionStorage.getItem("token"),
@@ -80,6 +82,21 @@ export async function download(sql, version, format, signal, onProgress) {
     onProgress(bytes);
   }
   return new Blob(parts);
+}
+
+/** Has the node write an answer. Each piece comes with the header and end of a file without rows. */
+export async function convert(answer, format, signal, onProgress) {
+  const endBytes = format === "arrow" ? ARROW_END_BYTES : 0;
+  const parts = [];
+  let empty;
+  for (const body of bodiesOf(answer)) {
+    const response = await call(`v1/convert?format=${format}`, { method: "POST", body, signal });
+    const file = await response.blob().catch(explain("The transfer broke."));
+    parts.push(file.slice(empty ? empty.size - endBytes : 0, file.size - endBytes));
+    empty ??= file;
+    onProgress(parts.reduce((bytes, part) => bytes + part.size, 0));
+  }
+  return new Blob([...parts, empty.slice(empty.size - endBytes)]);
 }
 
 async function read(sql, version, signal) {

@@ -1,7 +1,7 @@
 // Runs a query and shows its answer.
 
-import { canWrite, write } from "./answer.js";
-import { call, download, get, query } from "./api.js";
+import { holdsAll } from "./answer.js";
+import { call, convert, download, get, query } from "./api.js";
 import { askedSamplesSql } from "./census-sql.js";
 import { byId, counted, html, megabytes, showError, table } from "./dom.js";
 import { plot } from "./plot.js";
@@ -79,7 +79,7 @@ async function pin() {
 }
 
 function showRerun() {
-  byId("rerun").hidden = byId("keep").hidden || canWrite(shown.answer, byId("format").value);
+  byId("rerun").hidden = byId("keep").hidden || holdsAll(shown.answer, byId("format").value);
 }
 
 export async function run(sql, version) {
@@ -121,12 +121,15 @@ function setSaving(busy) {
 }
 
 async function fileOf({ sql, version, answer }, format, signal, progress) {
-  if (!canWrite(answer, format)) {
+  if (!holdsAll(answer, format)) {
     return download(sql, version, format, signal, progress);
+  }
+  if (format !== "json") {
+    return convert(answer, format, signal, progress);
   }
   // A token that has been revoked saves nothing.
   await get("v1/queries", signal);
-  return write(answer, format);
+  return new Blob([answer.json]);
 }
 
 async function save() {

@@ -1,6 +1,7 @@
 package org.seqshard.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.LateChanges;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.common.ErrorCode;
@@ -98,6 +100,46 @@ class ApiTest {
           TestCluster.reference(SAMPLES.subList(0, samples), sql),
           answer.text().lines().skip(1).sorted().toList());
     }
+  }
+
+  private static Call conversion(String format, List<String> types, Object rows) {
+    var columns = types.stream().map(type -> Map.of("name", "c", "type", type)).toList();
+    return Call.post("/v1/convert", Map.of("columns", columns, "rows", rows))
+        .with("format", format);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tsv", "csv", "json", "bed", "arrow", "table"})
+  void convertedAnswerIsWhatItsQueryGives(String format) throws IOException {
+    Call query =
+        Client.queryCall(
+            """
+            SELECT locus, strand, tags, s.attributes, NULL, bases > 5, 9007199254740993, -1e-7 * bases,
+              CAST('NaN' AS DOUBLE), 'é\t"' FROM regions JOIN samples s USING (sample)
+            ORDER BY locus, strand LIMIT 5
+            """);
+    Client client = cluster.client();
+    Map<?, ?> answer = client.send(query.with("format", "json")).json(Map.class);
+    answer.remove("row_count");
+
+    assertArrayEquals(
+        client.send(query.with("format", format)).bytes(),
+        client.send(Call.post("/v1/convert", answer).with("format", format)).bytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"integer", "real", "boolean", "text", "locus", "list", "map", "date"})
+  void valueOfAnotherTypeIsNotConverted(String type) {
+    Call call = conversion("arrow", List.of(type), List.of(List.of(List.of(1))));
+
+    assertEquals(ErrorCode.BAD_INPUT, refusal(cluster.client(), call).code());
+  }
+
+  @Test
+  void conversionThatWouldFillTheMemoryIsRefused() {
+    Call call = conversion("arrow", Collections.nCopies(400_000, "map"), List.of());
+
+    assertEquals(ErrorCode.TOO_LARGE, refusal(cluster.client(), call).code());
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.seqshard.server.routes;
 
 import com.google.common.base.Enums;
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +33,6 @@ import org.seqshard.server.http.Route;
 public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission admission) {
   private static final long USUAL_TIMEOUT_SECONDS = 600;
   private static final long LONGEST_TIMEOUT_SECONDS = 86_400;
-  private static final int LIGHT_BODY_BYTES = 64 << 10;
 
   /** As bytes and as text while it is decoded, and then as text and as the values in it. */
   private static final int COPIES_OF_A_BODY = 4;
@@ -44,36 +42,37 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     return List.of(
         Route.post("/v1/query", Access.READER, failures.remembering(this::query))
             .evenWithoutQuorum(),
-        failures.route());
+        failures.route(),
+        new ConvertRoute(admission).route());
   }
 
   private void query(Exchange exchange) throws IOException {
     Foreground.seen();
-    // A body of 16 MiB is read only by a query that has a heavy place.
-    byte[] start = exchange.startOfBody(LIGHT_BODY_BYTES);
-    OutputFormat format = OutputFormat.named(exchange.parameter("format").orElse("tsv"));
+    var body = new AdmittedBody(exchange);
+    OutputFormat format = format(exchange);
     Search search = exchange.parameter("search").map(QueryRoute::search).orElse(Search.AUTO);
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
-      var claim =
-          MemoryBudget.OF_HEAP
-          .new Claim(ticket.user(), ticket::answerHasBegun, exchange.cancellation());
-      claim.run(() -> answer(exchange, ticket, claim, start, format, search));
-    }
+    body.use(
+        admission,
+        (ticket, claim, bytes) -> answer(exchange, ticket, claim, bytes, format, search));
+  }
+
+  static OutputFormat format(Exchange exchange) {
+    return OutputFormat.named(exchange.parameter("format").orElse("tsv"));
   }
 
   private void answer(
       Exchange exchange,
       LaneTicket ticket,
       MemoryBudget.Claim claim,
-      byte[] start,
+      byte[] body,
       OutputFormat format,
       Search search)
       throws IOException {
     try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
-      Query query = parse(wholeBody(start, exchange, ticket), memory);
+      Query query = parse(body, memory);
       String shown = Exchange.abridge(query.text());
       ticket.setSql(shown);
       exchange.note("sql", shown);
@@ -101,15 +100,6 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
         }
       }
     }
-  }
-
-  private static byte[] wholeBody(byte[] start, Exchange exchange, LaneTicket ticket)
-      throws IOException {
-    if (start.length < LIGHT_BODY_BYTES) {
-      return start;
-    }
-    ticket.becomeHeavy();
-    return Bytes.concat(start, exchange.body());
   }
 
   private StateHold hold(Exchange exchange) {
