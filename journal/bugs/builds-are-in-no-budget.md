@@ -29,6 +29,8 @@ The bounds on marks, tables and records come from reading; no run showed them.
 
 **Not chosen.** Refusing work after the death of a node that had it. The others cannot tell that from a killed machine, which a load and a query must outlive, and of three nodes the second death is already too late. So the work must not end the first.
 
+**Cost.** Two genomes of 400 Mb loaded in 23 s before and 20 s after, once each on a crowded machine. A load that needs much now waits for queries that hold much. Beside four unread sorts, a million contigs had loaded in 23 s. Now they were sent again after a 429, and loaded once the sorts were dropped, after 67 s.
+
 **Left.**
 
 - Charges are estimates at the places that grow. An allocation that we overlooked would still go from node to node, in a shard's call too.
