@@ -249,14 +249,26 @@ class PurgeTest {
   @Test
   @ExpectedToFail("journal/bugs/backup-holds-removed-samples.md")
   void backupHasNoDirectoryOfARemovedSample() throws IOException {
-    var backup = new ByteArrayOutputStream();
-    cluster.backups().write(Optional.empty(), Set.of(), backup);
-
-    var manifest =
-        BackupManifest.parseDelimitedFrom(new ByteArrayInputStream(backup.toByteArray()));
-    for (Range range : manifest.getRangesList()) {
+    for (Range range : backUp().getRangesList()) {
       assertFalse(hasDirectory(range, 2));
     }
+  }
+
+  @Test
+  void backupSaysThatItMayHoldARemovedSampleUntilAPurge() throws IOException {
+    assertFalse(backUp().getPurged());
+
+    purge(false);
+
+    BackupManifest manifest = backUp();
+    assertTrue(manifest.getPurged());
+    assertTrue(manifest.getRangesList().stream().noneMatch(range -> hasDirectory(range, 2)));
+  }
+
+  private BackupManifest backUp() throws IOException {
+    var backup = new ByteArrayOutputStream();
+    cluster.backups().write(Optional.empty(), Set.of(), backup);
+    return BackupManifest.parseDelimitedFrom(new ByteArrayInputStream(backup.toByteArray()));
   }
 
   private boolean hasDirectory(Range range, int sample) {
