@@ -14,4 +14,6 @@ An independent model-run tester of the operator's tools found it. One of three n
 
 **Cost.** Some 18 MB of each disk, and twice the saved catalog.
 
-**Left.** If another program fills the disks, an operator must free 16 MB, as the log says.
+**Left.** If another program fills the disks, an operator must make room, as the log says.
+
+**The first fix left too little.** An independent model-run tester of it ran 900 long queries, whose audit lines took 3.5 MB and so brought the disks under the 16 MB. Now the audit log stops at the same line (`AuditLogTest.linesDoNotTakeTheRoomKeptFree`). And the 16 MB are asked only of a node that is invited into a running group, where another can take its place. A restart of everything takes just the room that it uses, so those 16 MB are slack for the Raft log and for templates, which do not look at the line.

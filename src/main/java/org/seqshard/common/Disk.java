@@ -33,6 +33,15 @@ public final class Disk {
     }
   }
 
+  /** Throws as a full disk would, if the folder's has fewer bytes free than are kept so. */
+  public static void requireFree(Path folder, long keptBytes) throws IOException {
+    if (folder.toFile().getUsableSpace() < keptBytes) {
+      throw new IOException(
+          "No space left on device, beyond the %d MB that the catalog needs"
+              .formatted(keptBytes >> 20));
+    }
+  }
+
   /** Deletes the folder with all that it holds, if it exists. */
   public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {

@@ -67,6 +67,9 @@ public final class Node implements Closeable {
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
   private static final Duration LAST_REQUESTS = Duration.ofSeconds(10);
 
+  /** A drain waits for none that is younger, or it would never end under steady traffic. */
+  private static final Duration LONG_REQUEST = Duration.ofSeconds(1);
+
   private static final Duration SHUT_WHILE_STARTING = Duration.ofSeconds(20);
 
   private final Closer parts;
@@ -132,7 +135,8 @@ public final class Node implements Closeable {
             admission,
             calls,
             () -> Stream.concat(loads.tasks().stream(), upkeep.tasks().stream()).toList(),
-            this::problems);
+            this::problems,
+            this::servesLongRequest);
 
     List<BindableService> services = new ArrayList<>(catalog.services());
     services.addAll(
@@ -182,6 +186,11 @@ public final class Node implements Closeable {
             meters);
     parts.register(RpcServer.start(addresses.peerSocket(), security, services)::close);
     parts.register(http::close);
+    http.keepFree(catalog::roomToRestart);
+  }
+
+  private boolean servesLongRequest() {
+    return http.hasRequestOlderThan(LONG_REQUEST);
   }
 
   private List<String> problems() {

@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.common.Disk;
 
 /** Raw bytes on their way to becoming a stored file. Closing it unpublished leaves nothing. */
 public final class PendingFile implements AutoCloseable {
@@ -88,10 +89,8 @@ public final class PendingFile implements AutoCloseable {
 
   /** A file that takes the place of its damaged copy needs none. */
   private void requireRoomLeft(String name) throws IOException {
-    long kept = keptFree.getAsLong();
-    if (folder.toFile().getUsableSpace() < kept && !Files.exists(folder.resolve(name))) {
-      throw new IOException(
-          "No space left on device, beyond the %d MB that the catalog needs".formatted(kept >> 20));
+    if (!Files.exists(folder.resolve(name))) {
+      Disk.requireFree(folder, keptFree.getAsLong());
     }
   }
 

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.seqshard.common.Disk;
 import org.seqshard.common.Json;
 import org.seqshard.common.OwnerOnly;
 import org.slf4j.Logger;
@@ -29,11 +31,16 @@ final class AuditLog {
   private final long fileBytes;
   private final BlockingQueue<Map<String, Object>> queue = new ArrayBlockingQueue<>(16_384);
   private final AtomicLong lost = new AtomicLong();
+  private volatile LongSupplier keptFree = () -> 0;
   private boolean failing;
 
   AuditLog(Path file, long fileBytes) {
     this.file = file;
     this.fileBytes = fileBytes;
+  }
+
+  void keepFree(LongSupplier bytes) {
+    keptFree = bytes;
   }
 
   void add(Map<String, Object> line) {
@@ -52,6 +59,7 @@ final class AuditLog {
       return;
     }
     try {
+      Disk.requireFree(file.resolveSibling("."), keptFree.getAsLong());
       rotateIfFull();
       try (var out = new BufferedOutputStream(OwnerOnly.append(file), 1 << 16)) {
         for (var line : lines) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Chores;
@@ -179,6 +180,16 @@ public final class HttpService implements AutoCloseable {
   /** See {@link Chores#problems}. */
   public List<String> problems() {
     return chores.problems();
+  }
+
+  /** The audit log loses lines rather than leave its disk fewer free bytes. */
+  public void keepFree(LongSupplier bytes) {
+    audit.keepFree(bytes);
+  }
+
+  /** Whether a request has been under way for so long. */
+  public boolean hasRequestOlderThan(Duration age) {
+    return dispatcher.openExchanges().stream().anyMatch(open -> open.age().compareTo(age) > 0);
   }
 
   public int port() {

@@ -6,6 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.net.Calls;
@@ -32,6 +33,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   private final OpenCalls calls;
   private final Supplier<List<String>> tasks;
   private final Supplier<List<String>> problems;
+  private final BooleanSupplier servesLongRequest;
 
   public Activities(
       Catalog catalog,
@@ -39,13 +41,15 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
       Admission admission,
       OpenCalls calls,
       Supplier<List<String>> tasks,
-      Supplier<List<String>> problems) {
+      Supplier<List<String>> problems,
+      BooleanSupplier servesLongRequest) {
     this.catalog = catalog;
     this.peers = peers;
     this.admission = admission;
     this.calls = calls;
     this.tasks = tasks;
     this.problems = problems;
+    this.servesLongRequest = servesLongRequest;
   }
 
   /** The reports of the nodes that answer, by name. */
@@ -65,7 +69,10 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
             .anyMatch(ActivityReport::getHasCall);
   }
 
-  /** The index of the oldest state that the node's own work holds; 0 if it does not answer. */
+  /**
+   * The index of the oldest state that the node's own work holds; 0 if it does not answer, or
+   * serves a long request, which needs it whenever that began.
+   */
   long oldestIndexAt(String node) {
     return Calls.<ActivityReport>ask(
             node, reply -> at(node).report(ActivityRequest.getDefaultInstance(), reply))
@@ -118,7 +125,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
         ActivityReport.newBuilder()
             .addAllTasks(tasks.get())
             .addAllProblems(problems.get())
-            .setOldestIndex(catalog.oldestOwnIndex());
+            .setOldestIndex(servesLongRequest.getAsBoolean() ? 0 : catalog.oldestOwnIndex());
     for (LaneTicket ticket : admission.tickets()) {
       report
           .addQueriesBuilder()

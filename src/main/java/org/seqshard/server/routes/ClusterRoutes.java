@@ -134,9 +134,10 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     }
     long oldest = catalog.oldestIndexInUse();
     // A build may also have left its work on the node.
-    if (empty && keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild()) {
-      // Other nodes' work can do without it. That which it serves itself cannot.
-      oldest = activities.oldestIndexAt(node);
+    boolean othersCanDoWithout = keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild();
+    if (empty) {
+      long own = activities.oldestIndexAt(node);
+      oldest = othersCanDoWithout ? own : Math.min(own, oldest);
     }
     return new Drain(node, empty, state.index(), oldest);
   }

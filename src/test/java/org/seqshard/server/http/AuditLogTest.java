@@ -27,6 +27,17 @@ class AuditLogTest {
   }
 
   @Test
+  void linesDoNotTakeTheRoomKeptFree() {
+    var log = new AuditLog(folder.resolve("audit.log"), 1000);
+    log.keepFree(() -> Long.MAX_VALUE);
+    log.add(Map.of("n", 1));
+    log.flush();
+
+    assertEquals(1, log.lostLines());
+    assertFalse(Files.exists(folder.resolve("audit.log")));
+  }
+
+  @Test
   void linesThatCannotBeWrittenAreCounted() {
     var log = new AuditLog(folder.resolve("missing/audit.log"), 1000);
     log.add(Map.of("n", 1));

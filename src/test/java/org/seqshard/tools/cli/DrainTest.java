@@ -1,17 +1,21 @@
 package org.seqshard.tools.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.server.TestCluster;
@@ -82,6 +86,27 @@ class DrainTest {
       Drain drain = cluster.client().send(report.with("index", state.index())).json(Drain.class);
       assertEquals(cluster.name(4), drain.node());
       assertTrue(state.drainedNodes().contains(cluster.name(4)));
+    }
+  }
+
+  @Test
+  void drainWaitsForALongRequestThatBeganOnceTheNodeWasEmpty() throws Exception {
+    try (var cluster = new TestCluster(folder, 3)) {
+      assertEquals(ExitCode.OK, drain(cluster, 60));
+      try (var slow = new Socket(cluster.url(2).getHost(), cluster.url(2).getPort())) {
+        String start =
+            "POST /v1/query HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\nAuthorization: Bearer "
+                + cluster.token()
+                + "\r\n\r\nSELECT";
+        slow.getOutputStream().write(start.getBytes(UTF_8));
+
+        assertTrue(
+            Patience.await(
+                Duration.ofSeconds(30), () -> drain(cluster, 2) == ExitCode.UNAVAILABLE));
+        assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 3));
+      }
+
+      assertEquals(ExitCode.OK, drain(cluster, 60));
     }
   }
 
