@@ -27,6 +27,7 @@ import org.seqshard.cluster.replica.Assigner;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.cluster.replica.Placement;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.BuildTurns;
@@ -144,7 +145,12 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
         List<Range> ranges =
             manifest.getRangesList().stream().filter(r -> r.getKind() == kind).toList();
         for (Range range : assigner.place(ranges)) {
-          received.add(receive(in, range, turn.id()));
+          try {
+            received.add(receive(in, range, turn.id()));
+          } catch (UncheckedIOException e) {
+            // If this node has had no room from the start, the client may as well try another.
+            throw FullDisk.caused(e) && !received.isEmpty() ? FullDisk.refusal(e) : e;
+          }
         }
       }
       sendSamples(manifest.getSamplesList(), turn.id());

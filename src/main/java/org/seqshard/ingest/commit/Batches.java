@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
@@ -112,8 +113,20 @@ public final class Batches {
         new Batch(catalog, builds, turn.get(), members).run();
         last = watch.elapsed();
       } catch (RuntimeException | Error e) {
-        (members.isEmpty() ? takeThoseThatGoTogether() : members)
-            .forEach(member -> member.outcome().completeExceptionally(e));
+        fail(members.isEmpty() ? takeThoseThatGoTogether() : members, e);
+      }
+    }
+  }
+
+  /** Changes that do not fit the disks together may fit one by one. */
+  private static void fail(List<Waiting> members, Throwable failure) {
+    boolean full = failure instanceof SeqshardException known && FullDisk.isRefusal(known);
+    for (Waiting member : members) {
+      if (full && members.size() > 1) {
+        member.owner().buildAlone();
+        member.outcome().complete(Optional.empty());
+      } else {
+        member.outcome().completeExceptionally(failure);
       }
     }
   }
@@ -159,14 +172,16 @@ public final class Batches {
     Set<String> names = new HashSet<>();
     int uploads = 0;
     int bytes = 0;
+    boolean alone = false;
     while (!waiting.isEmpty() && taken.size() < MOST_CHANGES) {
       Change next = waiting.getFirst().owner().change();
       boolean apart = Collections.disjoint(names, next.names());
+      alone |= waiting.getFirst().owner().buildsAlone();
       names.addAll(next.names());
       uploads += next.uploads().size();
       bytes += waiting.getFirst().owner().bytes();
       boolean fits = names.size() <= MOST_SAMPLES && uploads <= MOST_UPLOADS && bytes <= MOST_BYTES;
-      if (!taken.isEmpty() && !(apart && fits)) {
+      if (!taken.isEmpty() && (alone || !(apart && fits))) {
         break;
       }
       taken.add(waiting.removeFirst());

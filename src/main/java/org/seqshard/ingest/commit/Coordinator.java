@@ -14,6 +14,7 @@ import org.seqshard.cluster.catalog.LateChanges;
 import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.catalog.SampleMarks;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
@@ -47,6 +48,8 @@ public final class Coordinator {
 
   /** The builders that were given the change and gave no outcome. They may yet commit it. */
   private final Set<String> silentBuilders = new HashSet<>();
+
+  private volatile boolean alone;
 
   public Coordinator(
       Change change, OpenChange open, Catalog catalog, Batches batches, UploadHolders holders) {
@@ -182,7 +185,7 @@ public final class Coordinator {
       ChangeReply reply = batches.calls().call(builder, stub -> stub.commitChange(request.build()));
       return Optional.of(new Outcome(reply.getVersion(), reply.getChanged()));
     } catch (SeqshardException e) {
-      if (e.code().httpStatus() < 500) {
+      if (e.code().httpStatus() < 500 || FullDisk.isRefusal(e)) {
         throw NodeCalls.withoutCulprit(e);
       }
       open.doubt();
@@ -193,6 +196,15 @@ public final class Coordinator {
       Tries.pause(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MOST_JITTER_MILLIS)));
       return Optional.empty();
     }
+  }
+
+  /** From now on the change shares no build on this node. */
+  void buildAlone() {
+    alone = true;
+  }
+
+  boolean buildsAlone() {
+    return alone;
   }
 
   Change change() {

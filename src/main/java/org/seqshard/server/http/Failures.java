@@ -11,6 +11,7 @@ import io.helidon.webserver.http.ServerResponse;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.slf4j.Logger;
@@ -33,6 +34,12 @@ final class Failures {
       if (cause instanceof CloseConnectionException) {
         return new SeqshardException(ErrorCode.CANCELLED, Exchange.CLIENT_LEFT, cause);
       }
+    }
+    if (FullDisk.caused(thrown)) {
+      return new SeqshardException(
+          ErrorCode.UNAVAILABLE,
+          "The node's disk is full: " + Throwables.getRootCause(thrown).getMessage() + ".",
+          thrown);
     }
     LOG.error("A request failed unexpectedly.", thrown);
     return new SeqshardException(

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.InParallel;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.BuildStatus;
@@ -255,8 +256,10 @@ public final class Loader implements AutoCloseable {
       return lost.stream().map(SampleFiles::name).toList();
     }
 
+    /** Uploads that were kept for another try would keep full disks full. */
     private SeqshardException abandonIfRefused(SeqshardException failure) {
-      if (failure.code().httpStatus() < 500 && !receipts.isEmpty()) {
+      boolean full = failure.code() == ErrorCode.UNAVAILABLE && FullDisk.caused(failure);
+      if ((failure.code().httpStatus() < 500 || full) && !receipts.isEmpty()) {
         samples.forEach(notes::remove);
         try {
           for (List<String> some : Iterables.partition(receipts, RECEIPTS_A_DISCARD)) {

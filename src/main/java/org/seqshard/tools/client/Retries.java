@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.SeqshardException;
 
 /** Paces the tries of one call that is safe to repeat, and says when to give up. */
@@ -61,6 +62,7 @@ final class Retries {
       waitedNanos += Math.min(took, patienceNanos / FEWEST_TRIES);
     }
     if (!PASSING.contains(failure.code())
+        || FullDisk.isRefusal(failure)
         || waitedNanos >= patienceNanos
         || Thread.currentThread().isInterrupted()) {
       throw failure;

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.GenomeReceipt;
@@ -247,6 +249,19 @@ class LoaderTest {
 
     assertEquals(7, load("a").version());
     assertEquals(1, uploads.size());
+  }
+
+  @Test
+  void loadThatDoesNotFitTheDisksIsNotRepeatedAndGivesUpItsUploads() {
+    var full = FullDisk.refusal(new IOException("No space left on device"));
+    Map<String, Object> error = new HashMap<>(full.details());
+    error.putAll(Map.of("code", full.code(), "message", full.getMessage()));
+    commitFaults.add(reply -> reply(reply, 503, Map.of("error", error)));
+
+    var failure = assertThrows(SeqshardException.class, () -> load("a"));
+
+    assertEquals(full.getMessage(), failure.getMessage());
+    assertEquals(List.of("a"), discarded);
   }
 
   @Test
