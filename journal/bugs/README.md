@@ -7,29 +7,25 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
-| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | see the entry | e2ccb45 |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | dcfd46d |
 | [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 3e76119 |
-| [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | 1e36cc3 |
-| [`--recover` uses a version's number again if a log is damaged in the middle](recover-with-damaged-log-reuses-version.md) | see the entry | e2ccb45 |
-| [A node that nobody can call counts as up](uncallable-node-counts-as-up.md) | `VoterFaultsTest` | 83f5568 |
-| [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest` | e2ccb45 |
 
 ## Partly fixed
 
 | bug | tests | commit |
 | --- | --- | --- |
-| [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js` | 6f3d3aa |
-| [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PlannerTest` | 0e3aa42 |
+| [A batch within the limits ends the node that builds it, and then the next](builds-are-in-no-budget.md) | `e2e/batches.test.js`, `BulkMemoryTest` | 7f1f406 |
+| [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js`, `ApiTest` | 6f3d3aa |
+| [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | d256aca |
+| [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PostgresAgreesTest`, `PlannerTest` | 0e3aa42 |
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
 | [A node that wakes from sleep answers from the previous version](kb5-stopped-clock-reads-old-version.md) | `RawTimeTest`, `StoppedClockTest` | 07cf372 |
 | [A leftover `--create` founds a second cluster, and `--recover` uses a number again](kb6-recover-and-leftover-create.md) | `OwnPastTest`, `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
 | [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | 55a72a9 |
 | [Tests that were loosened after failing runs](loosened-tests.md) | `BuildTest` | af8c9c9 |
-| [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 5e6d25f |
+| [More valid queries fail](more-valid-queries-fail.md) | `StandardMeaningTest`, `RefusalTest` | 9a30c15 |
 | [A founder that is rolled back to its time alone forks the catalog](rolled-back-founder.md) | `OwnPastTest`, `RegroupingTest` | 07cf372 |
-| [`INTERSECT` and `coalesce` escape the checks on comparisons](set-operation-compares-in-silence.md) | `RefusalTest`, `StandardMeaningTest` | 0e3aa42 |
 
 ## Not reproduced
 
@@ -47,13 +43,16 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A column of `USING` is hidden by an alias, or cannot be read](alias-hides-using-column.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A track whose attributes only come in another order counts as a different one](attribute-order-changes-a-track.md) | `ExportTrackTest`, `RevisionTest` | b686ab7 |
 | [`backup` fails once the samples' records pass 32 MiB](backup-fails-past-32-mib.md) | `CopiesTest` | dcfd46d |
+| [A backup breaks off when all sources of its present file are drained](backup-loses-its-sources-within-a-file.md) | `DrainedTransferTest` | bc10284 |
 | [Behind a load balancer the command line is told that its token is unknown](balancer-refuses-valid-token.md) | `CallersTest` | 736470b |
 | [A bedGraph of whole numbers, or row names, move columns](bed-layout-guesses.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A BED's strands are dropped in silence](bed-strands-dropped.md) | `MisreadRegionsTest` | 7d8fb1c |
 | [After a restart, a query's id cancels another query](cancel-hits-another-query.md) | `CallersTest` | 736470b |
 | [A cancelled query is sent again to the next URL](cancelled-query-runs-again.md) | `HttpServiceTest` | 736470b |
+| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | `PlannerTest`, `PostgresAgreesTest` | 1b0408f |
 | [Nothing bounds the catalog's bytes](catalog-has-no-bound.md) | `CatalogStateTest` | ed0d95d |
 | [A change whose reply is lost is made again, over a later change](change-made-twice.md) | `ChangeOnceTest`, `OpenChangeTest` | 5e6d25f |
+| [A change that does not fit the disks is built again and again, and keeps them full](change-that-does-not-fit-the-disks.md) | `TriesTest`, `FullDisksTest`, `LoaderTest` | cb974e6 |
 | [`check` misses damage on the disk while the cache is sound](check-misses-damage-under-cache.md) | `FileStoreTest` | dcfd46d |
 | [`check` waits for a paused node without end](check-waits-for-a-paused-node.md) | `CopiesTest` | acc364f |
 | [A `CHR2` that names no other contig shrinks a structural variant to one base](chr2-drops-end.md) | `MisreadRegionsTest` | 406c8d5 |
@@ -84,25 +83,30 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A degenerate motif is taken for a name, and other lists are misread](degenerate-motif-taken-for-name.md) | `MisreadTablesTest` | 7d8fb1c |
 | [A list of degenerate motifs runs on past its timeout](degenerate-motifs-outlive-timeout.md) | `GatewayTest` | e45065b |
 | [A batch with dense tracks ends two of three nodes](dense-track-load-ends-nodes.md) | `DenseTrackTest` | dcfd46d |
+| [`drain` says "can be stopped" of a node that is serving a query](drain-forgets-work-it-serves.md) | `DrainTest` | bae57a6 |
 | [A drain leaves one voter, and one lost disk takes back a version](drain-leaves-one-voter.md) | `VoterFaultsTest` | 84c322d |
+| [`drain` calls a node empty that has only changed its name](drain-loses-a-renamed-node.md) | `DrainTest` | 9be7357 |
+| [`drain` says "can be stopped" of a node whose listing began while it waited](drain-misses-work-begun-while-it-waits.md) | `DrainTest` | 33af1dd |
+| [`drain` never ends while another node's disk is full](drain-stuck-beside-full-disk.md) | `UpkeepTest` | e675374 |
 | [`drain` calls a node empty on the word of one that is cut off](drain-trusts-cut-off-node.md) | `DrainTest` | dcfd46d |
 | [Nodes that `drain` has called empty get the only copies of a load](drained-nodes-get-only-copies.md) | `CopiesTest` | dcfd46d |
 | [A prompt restart after a drain waits for the drained voter](drained-voter-blocks-restart.md) | `OwnPastTest` | 84c322d |
 | [A command waits without end on a connection that was dropped in silence](dropped-connection-hangs.md) | `ClientTest`, `ApiTest` | 2c62e23 |
+| [An empty `SEQSHARD_CA` fails the command line, and the R recipe prints no keys](empty-ca-and-keys-in-r.md) | `e2e/clients.test.js` | 43edd03 |
 | [A node that restarts with an empty folder fails other nodes' counts in the merge tree](empty-node-fails-merged-counts.md) | `ScatterPressureTest` | e45065b |
 | [Commands exit with 2, "nothing changed", though their change was made](exit-2-though-made.md) | `ChangeOnceTest`, `LoaderTest`, `ChangeOrderTest` | 5e6d25f |
 | [`export` of an absent track looks like an empty one](export-absent-track-looks-empty.md) | `ExportTrackTest` | 736470b |
 | [`export --track` fails on a large track](export-track-too-large.md) | `ExportTrackTest` | 736470b |
 | [After a first start that failed, a founder waits for its seeds](failed-first-start-counts-as-a-founding.md) | `NodeCommandTest` | 83f5568 |
+| [A failed look-up of its own name stops a node for good](failed-look-up-stops-a-node-for-good.md) | `NodeCommandTest` | 8839f15 |
 | [A command whose result could not be written exits with 0](failed-output-exits-0.md) | `e2e/commands.test.js` | 736470b |
 | [A subquery with a cast scans once for each row of a `LIMIT`](failing-subquery-runs-for-each-row.md) | `PlannerTest` | 0e3aa42 |
 | [Nine fixes had no test](fixes-without-tests.md) | see the entry | 7694c9a |
-| [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | 23e5454 |
 | [A gene in several rows gets a promoter for each](gene-in-parts-gets-two-promoters.md) | `MisreadRegionsTest` | 5945cf6 |
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
 | [In `HAVING`, an alias hides a column in `FILTER` and as a key of `ROLLUP`](having-reads-alias-not-column.md) | `StandardMeaningTest` | 7c53c4d |
 | [VCF records without their header are read as BED](headerless-vcf-read-as-bed.md) | `MisreadRegionsTest` | 5945cf6 |
-| [A division by zero is reported as an overflow](hot-division-blames-overflow.md) | see the entry | e2ccb45 |
+| [A division by zero is reported as an overflow](hot-division-blames-overflow.md) | `HotDivisionTest` | e2ccb45 |
 | [Infinity and NaN give wrong answers, or 500](infinity-and-nan.md) | `StandardMeaningTest` | 7c53c4d |
 | [After a restart of all nodes, small queries stand for a minute](kb1-long-calls-starve.md) | `HeavyLaneTest` | e45065b |
 | [A burst of small loads fails on the number of files](kb10-burst-of-loads-fails.md) | `MappingsTest` | 7cec56e |
@@ -123,6 +127,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A load of over 18,000 files gives up after a purge](large-load-not-sent-again.md) | `LoaderTest` | afd7f7c |
 | [A late load brings back a removed sample, if a pin shows an older one of its name](late-load-beside-pin.md) | `ChangeOrderTest` | 5e6d25f |
 | [A late admin call that has a body is carried out, though its client hung up](late-request-with-body.md) | `ChangeOnceTest` | 5e6d25f |
+| [A `LEFT JOIN` loses all rows, and `DISTINCT` keeps repeated NULLs](left-join-loses-all-rows.md) | `StandardMeaningTest` | 1b0408f |
 | [One user's listings get every listing of other users refused](listing-flood-refuses-others.md) | `ShardLimitsTest` | e45065b |
 | [A load that adds no text is acknowledged while ranges have one copy](load-acknowledged-with-one-copy.md) | `CopiesTest` | dcfd46d |
 | [A load that starts during a restore keeps the old halo](load-during-restore-gets-wrong-halo.md) | `CopiesTest` | dcfd46d |
@@ -130,6 +135,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A deep cohort refuses the census of a repeat with 10 million hits a sample](local-seek-refuses-a-repeat.md) | `RepeatMemoryTest` | e45065b |
 | [One or two voters wait at a restart for nodes that are gone for good](lone-voter-never-restarts.md) | `OwnPastTest`, `CatalogStateTest` | 8c4174f |
 | [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
+| [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 04e91ae |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
 | [A merge that spans a purge leaves a file after `purge` has exited with 0](merge-outlives-a-purge.md) | `SweeperTest` | 63a4356 |
 | [The upgrade never ends with the room that the manual asks for](migration-stuck-with-stated-room.md) | `MigrationCrashTest`, `ChoresTest` | dcfd46d |
@@ -137,10 +143,12 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`check` and `status` accept a missing third copy](missing-third-copy-not-reported.md) | `ThirdCopyTest` | 0f4ea3b |
 | [A call ignores a parameter that it does not have, and does something else for good](misspelt-parameter-changes-data.md) | `CallersTest` | 7d8fb1c |
 | [A mistyped chrom keeps the shards busy long after its query has ended](mistyped-chrom-outlives-timeout.md) | `ShardLimitsTest` | e45065b |
+| [A motif list's header is searched as a motif](motif-header-searched-again.md) | `MisreadTablesTest` | 29928ae |
 | [A motif list drops a row whose motif has a degenerate letter](motif-list-drops-degenerate-row.md) | `MisreadTablesTest` | 5945cf6 |
 | [A motif list's wrong column is searched](motif-list-wrong-column.md) | `MisreadTablesTest` | 5945cf6 |
 | [A frame that is added to a named window is dropped](named-window-loses-frame.md) | `StandardMeaningTest` | 7c53c4d |
 | [`NOT EXISTS` loses rows, and `DISTINCT` keeps some twice](not-exists-loses-rows.md) | `StandardMeaningTest` | 7c53c4d |
+| [`string_agg` leaves out a row whose separator is NULL](null-separator-drops-text.md) | `StandardMeaningTest` | 1b0408f |
 | [A `WITH` table that is read twice is held with all its columns](numbered-with-now-too-large.md) | `PlannerTest` | 0e3aa42 |
 | [`OFFSET` over a subquery with `LIMIT` gives rows that the subquery does not have](offset-over-limit.md) | `StandardMeaningTest` | 7c53c4d |
 | [One exception ends the task that drives every timeout](one-failure-ends-all-timeouts.md) | `HttpServiceTest` | 27d2105 |
@@ -158,9 +166,12 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`position(x IN ('ACGT'))` is one too high](position-in-parenthesised-text.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Two rare files put a promoter in the wrong place](promoter-in-wrong-place.md) | `MisreadRegionsTest` | 406c8d5 |
 | [After the upgrade, `purge` keeps a track that was replaced under 0.1.0](purge-after-upgrade-keeps-replaced-track.md) | `PurgeTest` | dcfd46d |
+| [A purge that starts again builds on a state older than its ticket](purge-builds-on-an-older-state.md) | `PurgeTest` | bae57a6 |
+| [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | fa773f1 |
 | [A purge that was made is reported as "cannot connect"](purge-made-but-reported-failed.md) | `ChangeOnceTest`, `LoaderTest` | 5e6d25f |
 | [A purge whose reply is lost runs again, and erases what came since](purge-made-twice.md) | `ChangeOnceTest` | 5e6d25f |
 | [A purge misses a copy of the catalog that a crash left half saved](purge-misses-half-saved-catalog.md) | `NodeFolderTest` | 41c9723 |
+| [A purge of a very large catalog ends nodes](purge-of-full-catalog-ends-nodes.md) | `SeatFoldersTest` | 62c61a5 |
 | [A purge that starts again erases what was removed after it began](purge-starts-again-as-a-new-one.md) | `PurgeTest` | 41c9723 |
 | [`purge` exits with 0 while nodes still map the old files](purged-files-stay-mapped.md) | `MappingsTest`, `WarmFilesTest` | 7d8fb1c |
 | [`queries` lists only a part, in silence](queries-lists-a-part.md) | `OutageTest` | f4da6a0 |
@@ -169,12 +180,17 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The stricter readers lost promoters, and refused files that 0.2.0 read](readers-refuse-or-misread-after-their-fixes.md) | `MisreadRegionsTest`, `MisreadTablesTest` | 08de6cc |
 | [The Python and R recipes change values, and skip the TLS check](recipes-change-values.md) | `e2e/clients.test.js` | 736470b |
 | [`--recover` drops a version that a surviving node serves](recover-ignores-surviving-nodes.md) | `OwnPastTest` | 84c322d |
+| [`--recover` uses a version's number again if a log is damaged in the middle](recover-with-damaged-log-reuses-version.md) | `DamagedLogTest`, `SeatFoldersTest` | 466113b |
 | [After a recovery, a cluster that was never loaded takes no backup](recovery-spoils-a-restore.md) | `CatalogStateTest` | b60d6e0 |
 | [A change is refused with 409, and is then made](refused-change-is-made.md) | `ChangeOrderTest` | 5e6d25f |
 | [Removals of other samples keep a load from committing](removals-starve-load.md) | `ChangeOrderTest` | 5e6d25f |
 | [`remove` of a new sample does not stop the stopped load that brings it](remove-does-not-stop-stopped-load.md) | `ChangeOrderTest` | 96b3ae7 |
+| [A repeated `remove` names a version that has the sample](remove-names-version-with-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A voter that returns under another name is never replaced](renamed-voter-never-replaced.md) | `VoterFaultsTest` | 07cf372 |
+| [A repair fills the disks, and the catalog can then never restart](repair-fills-disks-and-locks-the-catalog.md) | `FileStoreTest` | 0f1f5d5 |
+| [Two full disks block a repair, though other nodes have room](repair-tries-one-stand-in.md) | `UpkeepTest` | 2371361 |
 | [Censuses of a repeat end the node that takes them](repeat-censuses-end-a-node.md) | `GatewayTest`, `ScatterPressureTest`, `e2e/memory.test.js` | df2e29f |
+| [A repeated restore is refused in a cluster that has been recovered](repeated-restore-after-a-recovery.md) | `BackupTest` | bc10284 |
 | [`string_agg` of one long value that a join repeats ends a node](repeated-text-ends-node.md) | `PlannerTest` | 7c53c4d |
 | [Of two genotype columns with one name, the first is loaded](repeated-vcf-column.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A node's restart fails a load, which blames the user's file](restart-fails-track-upload.md) | `LoaderTest` | 5e6d25f |
@@ -187,13 +203,18 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A condition on the sample that could fail no longer narrows the scan](sample-condition-loses-pushdown.md) | `PlannerTest` | 0e3aa42 |
 | [A load gives up at its second lost connection](second-fault-ends-load.md) | `RetriesTest` | 5e6d25f |
 | [One listing of long `sequence_at` values ends a node](sequence-listing-ends-node.md) | `LongTextListingTest` | e45065b |
+| [`INTERSECT` and `coalesce` escape the checks on comparisons](set-operation-compares-in-silence.md) | `RefusalTest`, `StandardMeaningTest` | 8499ab2 |
 | [The shell runs half a query when a comment ends in a semicolon](shell-runs-half-a-query.md) | `SqlShellTest` | 736470b |
 | [`since_index` covers a change that its client cannot see yet](since-index-covers-unseen-change.md) | `ChangeOnceTest` | 935de13 |
+| [A change with `since` is made although one of its samples has changed](since-passes-over-changed-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A slow disk on the leader holds up every change](slow-disk-on-leader-stops-changes.md) | `SlowLeaderTest` | 07cf372 |
 | [Small breaks in the command line](small-command-line.md) | `ClientTest`, `FolderLockTest`, `ChangeOnceTest`, `e2e/commands.test.js` | 736470b |
 | [Small breaks in the HTTP API, the formats and the audit log](small-http-and-formats.md) | `OutputFormatTest`, `HttpServiceTest`, `CallersTest` | 736470b |
 | [Small breaks in `versions`, `restart`, `status --wait` and the upgrade](small-operator-commands.md) | `CatalogStateTest`, `e2e/commands.test.js` | e88a160 |
+| [A split or purge after a drain breaks a running backup or query](split-after-drain-breaks-running-work.md) | `GatewayTest` | 7c7f2fb |
 | [A shared VCF with `type=` loses calls or is refused](split-shared-vcf-type.md) | `MisreadTablesTest`, `MisreadRegionsTest` | 5945cf6 |
+| [Items before `*`, over a join with USING, shift and lose columns](star-after-using-shifts-columns.md) | `StarsTest` | 233888e |
+| [`*` over a join gives one column the name of another](star-gives-a-column-anothers-name.md) | `StarsTest` | 233888e |
 | [A node that waits for its cluster logs stack traces](start-logs-stack-traces.md) | `ChoresTest` | 83f5568 |
 | [`status` calls the cluster whole while a voter cannot vote](status-whole-beside-full-voter.md) | `VoterFaultsTest` | b60d6e0 |
 | [A stopped load is made after a later command, and undoes it](stopped-load-overrides-later-command.md) | `ChangeOrderTest`, `ChangeOnceTest` | 5e6d25f |
@@ -204,20 +225,29 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [Censuses of a tandem repeat in 9,000 samples end the shards that hold it](tandem-repeat-censuses-end-shards.md) | `e2e/memory.test.js` | 5964ca8 |
 | [On two cores the catalog's tests use up the direct memory](tests-use-up-direct-memory-on-two-cores.md) | `OwnPastTest`, `VoterFaultsTest`, `RandomFaultsTest` | 73f11ff |
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
+| [A load that is too large gets the others in its build refused](too-large-load-fails-shared-build.md) | `ChangesTest` | 3d1d1df |
 | ["Which sample has the highest total score?" often finds no row](top-sum-finds-no-row.md) | `RowOrderTest` | 7c53c4d |
-| [The first voter and a node with `--recover` regroup in turn for ever](two-nodes-regroup-in-turn.md) | `OwnPastTest` |  |
+| [The first voter and a node with `--recover` regroup in turn for ever](two-nodes-regroup-in-turn.md) | `RecoveryTurnsTest`, `OwnPastTest` | cc9ef25 |
+| [Two nodes that are both given `--recover` form two catalogs](two-recoveries-form-two-catalogs.md) | `RecoveryTurnsTest` | 466113b |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |
+| [A node that nobody can call counts as up](uncallable-node-counts-as-up.md) | `VoterFaultsTest`, `CallBacksTest`, `BuildTurnsTest` | e34878b |
+| [A `UNION` with text makes another branch sort its numbers as text](union-sorts-branch-as-text.md) | `StandardMeaningTest` | 9a30c15 |
 | [`versions --unpin P --days 365` ends a version that the new rule retains](unpin-with-wider-rule-ends-version.md) | `CatalogStateTest` | 41c9723 |
 | [A leader that nobody can call stays leader](unreachable-leader-stops-changes.md) | `VoterFaultsTest` | 84c322d |
 | [A node that nobody can call holds the build turn](unreachable-node-holds-build-turn.md) | `BuildTurnsTest` | 7097395 |
+| [One unreadable file blocks every update of a backup](unreadable-file-blocks-backup-update.md) | `BackupTest` | bc10284 |
 | [A file with an unreadable sector is never fetched again](unreadable-sector-never-repaired.md) | `FileStoreTest`, `ChoresTest` | dcfd46d |
 | [A file whose name could not be synced counts as a copy](unsynced-name-counts-as-durable.md) | `FileStoreTest` | dcfd46d |
 | [`up` on a node's folder overwrites the secret and the only token](up-overwrites-secret-and-token.md) | `e2e/commands.test.js` | e88a160 |
 | [`up --recover` gives up nodes that it has yet to start, or drops the flag](up-recover-loses-versions.md) | `LocalClusterTest` | b60d6e0 |
+| [`up --recover` recovers nothing if a node cannot start](up-recover-stops-at-a-dead-node.md) | `LocalClusterTest` | 74cc77f |
+| [After a recovery, `backup --update` erases the only copy of the lost versions](update-after-recover-erases-only-copy.md) | `BackupTest` | 7b185d4 |
 | [`backup --update` replaces a 0.1.0 backup of another cluster](update-replaces-other-clusters-old-backup.md) | `BackupTest` | dcfd46d |
+| [A plain upgrade from 0.1.0 acts as if room were short](upgrade-always-takes-the-tight-path.md) | `MigrationCrashTest` | fa773f1 |
 | [The upgrade replays an old log by new rules, and then deletes the data](upgrade-replays-log-by-new-rules.md) | `ReleasedRulesTest` | 2cd6dd8 |
 | [In an upgraded cluster, a rolled-back founder is always taken for a fork](upgraded-founder-taken-for-a-fork.md) | `OwnPastTest` | 83f5568 |
 | [After the upgrade, `purge` leaves a purged name in a former voter's log](upgraded-purge-keeps-former-voters-log.md) | `CatalogStateTest` | 86367bc |
+| [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest`, `RefusalTest` | 8499ab2 |
 | [Valid queries fail](valid-queries-fail.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 7c53c4d |
 | [`purge --verify` fails after the restore of a purged backup](verify-fails-after-restoring-a-purged-backup.md) | `SweeperTest` | 63a4356 |
 | [A voter that dies while it is admitted blocks every later admission](voter-killed-while-admitted-is-never-admitted.md) | `VoterFaultsTest` | 84c322d |

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `GatewayTest.workFindsTheLastReplicasOfARangeThatHasMoved`, `queryFindsTheReplicasThatHadItsFilesBeforeAMergeAndAMove`
+**Test:** `GatewayTest.workFindsTheFormerReplicasOfARangeThatHasMoved`, `queryFindsTheReplicasThatHadItsFilesBeforeAMergeAndAMove`
 
 An independent model-run tester of the fixes found it, with no fault. Two nodes were drained and stopped during a slow backup, and a load then split some ranges. The backup broke off. After a purge, a listing named ranges as lost whose files were on live nodes.
 
