@@ -118,7 +118,9 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
   }
 
   private ChangeOutcome fill(InputStream in, OpenChange open) throws IOException {
-    try (var turn = turns.take()) {
+    // The hold keeps a drain waiting, since any node may have files of the restore.
+    try (var turn = turns.take();
+        var _ = catalog.hold()) {
       CatalogState state = catalog.current();
       BackupManifest manifest = BackupStream.readManifest(in);
       long backup = fingerprint(manifest);
