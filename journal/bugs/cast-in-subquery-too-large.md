@@ -1,6 +1,6 @@
 # A correlated subquery that selects a cast is refused over many outer rows
 
-**State:** fixed
+**State:** partly fixed
 
 **Test:** `PlannerTest.subQueryThatCanFailHoldsNoOuterRows`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`, `PostgresAgreesTest.noAnswerRestsOnAFailure`
 
@@ -14,4 +14,8 @@ An independent model-run tester of the fixes found it; 0.2.0 answers in a second
 
 **Cost.** The subquery's own table is read once more for each value that can fail. So `PlannerTest.subQueryThatCanFailRunsOnceForRowsOfALimit` now expects three scans, where it expected two.
 
-**Left.** The outer rows' keys are still held if the cast is of the rows of an inner `LIMIT`, since two readings might choose different ones, or if the outer rows themselves depend on a further outer row.
+**Regressions.** An independent model-run tester of the fixes found the split too broad. Its search for failures saw rows that the subquery's own joins drop, raised for a `LATERAL` column that nothing reads, passed for a second reader of a search, and hid the motifs that a subquery names. A subquery is now split only if it has no join or set operation, gives one column or totals, and names no motifs, and only for values that read no motif or mismatches. The others go the former way. Seven cases in `StandardMeaningTest` failed before that.
+
+**Left.** The outer rows' keys are still held for those others, for a cast of the rows of an inner `LIMIT`, and if the outer rows themselves depend on a further outer row. A `LATERAL` of several totals fails if one of them does, even one that nothing reads.
+
+`PlannerTest.subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor` is expected to fail. A split subquery groups its whole table by its keys, so 20 outer rows over 1.2 million keys get `TOO_LARGE`. So it is in 0.2.0, and without the cast; the former way answered. A plan is made without the tables' sizes, so it cannot choose between the two.

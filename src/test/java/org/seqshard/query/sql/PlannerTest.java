@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -164,6 +165,18 @@ class PlannerTest {
         form.formatted(
             "FROM regions r WHERE r.sample = m.sample AND r.chrom_end = m.chrom_end AND score > 8",
             "matches m WHERE motif = 'N'");
+
+    assertEquals(
+        Answers.lines(Answers.UNPUSHED, query, REFERENCE), Answers.lines(sql, query, engine));
+  }
+
+  @Test
+  @ExpectedToFail
+  void subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor() {
+    var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(500_000, 1_000_000));
+    String query =
+        "SELECT count((SELECT max(100 / chrom_end) FROM matches m WHERE motif = 'N'"
+            + " AND m.sample = r.sample AND m.chrom_end = r.chrom_end)) FROM regions r";
 
     assertEquals(
         Answers.lines(Answers.UNPUSHED, query, REFERENCE), Answers.lines(sql, query, engine));

@@ -56,6 +56,7 @@ class RowOrderTest {
           WITH t AS (SELECT name FROM regions UNION ALL SELECT chrom FROM regions LIMIT 9) SELECT count(*) FROM (SELECT * FROM t EXCEPT SELECT * FROM t) => 0
           WITH t AS (SELECT locus, row_number() OVER (ORDER BY strand) AS i FROM regions) SELECT count(*) FROM t a JOIN t b USING (i) WHERE a.locus <> b.locus => 0
           WITH t AS (SELECT string_agg(name, '') AS s FROM regions) SELECT a.s = b.s FROM t a, t b => true
+          WITH c AS (SELECT track, string_agg(sample, '/') AS n FROM (SELECT track, sample, first_value(score) OVER (ORDER BY score) FROM regions) GROUP BY track) SELECT count(*) FROM (SELECT * FROM c EXCEPT SELECT * FROM c) => 0
           WITH t AS (SELECT chrom_start FROM regions LIMIT 1) SELECT count(DISTINCT n) FROM (SELECT (SELECT max(chrom_start) FROM t WHERE chrom_start > -r.chrom_end) AS n FROM (SELECT * FROM regions LIMIT 9) r) => 1
           SELECT count(*) FROM samples WHERE coalesce((SELECT name FROM regions WHERE track = 'peak' LIMIT 1), 'x') || '' IS NULL OR nullif((SELECT strand FROM regions LIMIT 1), '+') = '+' => 0
           SELECT count(*) FROM samples s WHERE nullif((SELECT strand FROM regions r WHERE r.sample = s.sample ORDER BY chrom LIMIT 1), '+') = '+' => 0

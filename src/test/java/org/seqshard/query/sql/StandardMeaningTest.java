@@ -147,6 +147,10 @@ class StandardMeaningTest {
           SELECT CASE WHEN bases > 10 THEN (SELECT max(x::int) FROM v WHERE v.sample = s.sample) END FROM samples s => 5; null
           SELECT count(*) FROM (SELECT (SELECT max(x::int) FROM v WHERE v.sample = s.sample) FROM samples s) => 2
           SELECT (SELECT max(n) FROM (SELECT x::int AS m, 1 / length(x) AS n FROM v WHERE v.sample = s.sample)) FROM samples s => 0; 1
+          SELECT count(*) FROM regions r WHERE EXISTS (SELECT 1 FROM v WHERE v.sample = r.sample AND x::int > 1 AND v.sample NOT IN (SELECT 'B')) => 3
+          SELECT count(*) FROM regions r WHERE EXISTS (SELECT 1 FROM v WHERE v.sample = r.sample AND x::int > 1 AND EXISTS (SELECT 1 FROM regions g WHERE g.sample = v.sample AND g.name = 'g1')) => 3
+          SELECT (SELECT max(x::int) FROM v JOIN regions g ON g.sample = v.sample AND x::int > 1 WHERE v.sample = r.sample) FROM regions r WHERE name = 'g1' => 5
+          SELECT count(l.x) FROM regions r LEFT JOIN LATERAL (SELECT x, x::int AS n FROM v WHERE v.sample = r.sample) l ON true => 4
           SELECT n FROM regions r, LATERAL (SELECT x::int AS n FROM v WHERE v.sample = r.sample ORDER BY 1 LIMIT 1) WHERE name = 'g1' => 5
           """)
   void rowThatIsDroppedDoesNotFail(String query, String rows) {
@@ -483,6 +487,11 @@ class StandardMeaningTest {
           SELECT count(*), count(b.track) FROM regions a NATURAL LEFT JOIN regions b => 4 0
           SELECT count(*) FROM samples WHERE (sample, tags, tracks, contigs, bases, version, attributes) IN (SELECT sample, tracks, tracks, contigs, bases, version, attributes FROM samples) => 0
           SELECT count(*) FROM regions GROUP BY score > 1 HAVING score > 1 => 2
+          SELECT l.r FROM samples s LEFT JOIN LATERAL (SELECT mismatches, revcomp(sequence) AS r FROM matches m WHERE m.sample = s.sample AND motif = 'ACGTA') l ON true WHERE mismatches <= 1 => CACGT; TACGT
+          SELECT (SELECT avg(ln(1 + mismatches)) FROM matches m WHERE m.sample = s.sample AND motif = 'GAATTC') FROM samples s => 0.0; null
+          SELECT count(*) FROM matches m WHERE EXISTS (SELECT 1 FROM (VALUES 'TACGT') v(q) WHERE m.motif = revcomp(q)) => 1
+          SELECT contigs FROM (VALUES 1, NULL) t(y) JOIN samples ON y = contigs WHERE greatest(2, contigs) > 1.5 => 1; 1
+          SELECT count(*) FILTER (WHERE NOT (v >= 0.5 OR v >= v) OR NOT (v = 0.5 AND v IS NOT NULL)) FROM (SELECT score AS v FROM regions LIMIT 5) => 4
           SELECT rank() OVER (ORDER BY 1), count(*) FROM samples => 1 2
           SELECT row_number() OVER (ORDER BY (SELECT NULL)) FROM samples => 1; 2
           SELECT max(k) OVER () FROM (SELECT NULL::text AS k FROM samples) => null; null

@@ -7,10 +7,8 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.Filter;
-import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
-import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
@@ -25,6 +23,7 @@ import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Types;
+import org.seqshard.wire.Field;
 
 /**
  * Splits a correlated subquery that can fail into some that cannot: one that passes over failures,
@@ -45,9 +44,26 @@ final class FailingSubQuery {
     this.rex = Rels.rex(join);
     RelNode query = join.getRight();
     int read = join.getJoinType().projectsRight() ? Rels.width(query) : 0;
+    this.lenient = canSplit() ? lenient(query, ImmutableBitSet.range(read)) : query;
+  }
+
+  private boolean canSplit() {
+    RelNode query = join.getRight();
     // An enclosing subquery would raise the failures of rows that its own outer rows never ask for.
-    this.lenient =
-        Rels.isCorrelated(join.getLeft()) ? query : lenient(query, ImmutableBitSet.range(read));
+    boolean nested = Rels.isCorrelated(join.getLeft());
+    // The search for failures would see rows that the subquery's own joins drop.
+    boolean joins = Rels.contains(query, part -> part.getInputs().size() > 1);
+    // Nothing tells yet which of several columns are read.
+    boolean wide =
+        join.getJoinType().projectsRight()
+            && Rels.width(query) > 1
+            && !Rels.contains(query, Rels::isTotal);
+    // A search that takes its motifs from the subquery must get their true values.
+    boolean namesMotifs =
+        !Rels.isTotal(query)
+            && outer.columnsIn(query).asList().stream()
+                .anyMatch(column -> new Lineage(join.getLeft(), column).comesFrom(Field.MOTIF));
+    return !(nested || joins || wide || namesMotifs);
   }
 
   boolean failsInCondition() {
@@ -104,12 +120,6 @@ final class FailingSubQuery {
           withInput(groups, ImmutableBitSet.of(RelOptUtil.getAllFields(groups)));
       case Sort sort ->
           withInput(sort, read.union(ImmutableBitSet.of(sort.getCollation().getKeys())));
-      case Join _, SetOp _ ->
-          operator.copy(
-              operator.getTraitSet(),
-              operator.getInputs().stream()
-                  .map(input -> lenient(input, ImmutableBitSet.range(Rels.width(input))))
-                  .toList());
       default -> operator;
     };
   }
@@ -172,8 +182,7 @@ final class FailingSubQuery {
   /** The search for a failure must see the rows that the subquery sees. */
   private static boolean canWait(RexNode value, RelNode rows) {
     RelDataType type = value.getType();
-    return Guarded.is(value)
-        && Harmless.canTry(value)
+    return Guarded.canBeHeldBack(rows, value)
         && !RexOver.containsOver(value)
         && (SqlTypeUtil.isNumeric(type) || SqlTypeUtil.isBoolean(type) || Types.isText(type))
         && OpenChoices.isRepeatable(rows);

@@ -53,7 +53,7 @@ public final class Guarded {
         && project.getProjects().stream().anyMatch(Guarded::is);
   }
 
-  /** Whether the condition is one, and no part of what defines a search, which a scan must get. */
+  /** Whether the expression is one, and no part of what defines a search, which a scan must get. */
   static boolean canBeHeldBack(RelNode rows, RexNode condition) {
     return is(condition)
         && Harmless.canTry(condition)

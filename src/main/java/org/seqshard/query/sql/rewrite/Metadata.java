@@ -3,6 +3,7 @@ package org.seqshard.query.sql.rewrite;
 import com.google.common.collect.ImmutableList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.plan.RelOptPredicateList;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelCollation;
@@ -13,12 +14,16 @@ import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSyntax;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.seqshard.query.sql.scan.OnceRel;
 
@@ -113,13 +118,34 @@ public final class Metadata extends RelMetadataQuery {
         .toList();
   }
 
+  /** Generated code unboxes a CASE that is typed as never NULL, such as that of greatest. */
+  private static RexNode withNullableCases(RelNode side, RexNode condition) {
+    RelDataTypeFactory types = side.getCluster().getTypeFactory();
+    return condition.accept(
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall original) {
+            RexCall call = (RexCall) super.visitCall(original);
+            boolean alwaysKnown =
+                call.getOperator().getSyntax() == SqlSyntax.POSTFIX
+                    || call.isA(Set.of(SqlKind.IS_DISTINCT_FROM, SqlKind.IS_NOT_DISTINCT_FROM));
+            return (!alwaysKnown
+                    && RexUtil.findOperatorCall(SqlStdOperatorTable.CASE, call) != null
+                    && call.getOperands().stream().anyMatch(part -> part.getType().isNullable()))
+                ? call.clone(
+                    types.createTypeWithNullability(call.getType(), true), call.getOperands())
+                : call;
+          }
+        });
+  }
+
   private List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
     // They come with the types of the other side's columns, which may not allow NULL.
     List<RexNode> copies =
         new ArrayList<>(
             RexUtil.fixUp(
                 Rels.rex(side), conditions, RelOptUtil.getFieldTypeList(side.getRowType())));
-    copies.replaceAll(condition -> Harmless.copy(side, condition));
+    copies.replaceAll(condition -> Harmless.copy(side, withNullableCases(side, condition)));
     copies.removeIf(RexNode::isAlwaysTrue);
     if (!copies.isEmpty()) {
       // Calcite does not see that a condition implies its copy, and would add it again and again.

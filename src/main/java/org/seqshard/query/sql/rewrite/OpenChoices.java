@@ -99,9 +99,9 @@ final class OpenChoices {
 
   private static boolean isOrdered(RelNode rows) {
     return switch (rows) {
-      case OnceRel _ -> true;
       case Sort sort when !sort.getSortExps().isEmpty() -> true;
-      case Sort _, Project _, Filter _ -> isOrdered(rows.getInput(0));
+      // Rows are not stored after all if the window that chose among them is never read.
+      case OnceRel _, Sort _, Project _, Filter _ -> isOrdered(rows.getInput(0));
       default -> false;
     };
   }

@@ -81,7 +81,11 @@ final class LowerStandardCalls extends RexShuttle {
       return rex.makeNullLiteral(original.getType());
     }
     if (original.isA(SqlKind.SEARCH) && isReal(original.getOperands().getFirst())) {
-      return RexUtil.expandSearch(rex, null, original).accept(this);
+      RexNode tests = RexUtil.expandSearch(rex, null, original).accept(this);
+      // A search that also tests for NULL is never NULL itself, and a FILTER relies on that type.
+      return original.getType().isNullable()
+          ? tests
+          : rex.makeCall(SqlStdOperatorTable.IS_TRUE, tests);
     }
     RexCall call = (RexCall) super.visitCall(original);
     List<RexNode> operands = call.getOperands();
