@@ -62,7 +62,7 @@ They also showed that `string_agg` could not be planned under `ROLLUP`, or with 
 
 After the last round of fixes, 20,800 queries ran on the new seeds 8301 to 8304. PostgreSQL itself failed on 1,156. Of the rest, 19,219 were compared and none differed. 322 got a refusal that the manual lists. 96 were refused as "never meet", and for each PostgreSQL gave the same rows with one comparison of loci made false. The other 7 failed the test, on an assertion in Calcite's simplifier about an expression that is typed as nullable though its operands are not. With assertions off, as on a node, all 7 gave PostgreSQL's answer.
 
-After further fixes, 20,000 queries ran on the seeds 9301 to 9305, and 18,486 answers were compared. One differed and one query could not be planned; [both are mended](bugs/types-and-order-lost-in-rewrites.md). Three tripped the same assertion. Each of those divides by `nullif(5, 0)` or the like, which Calcite works out while the division keeps its nullable type. Two were refused as "never meet" in a way that the test cannot confirm: a subquery tests `<` or `<>` between the samples of two loci that the outer query joins. That test is never true, but PostgreSQL answers.
+After further fixes, 20,000 queries ran on the seeds 9301 to 9305, and 18,486 answers were compared. One differed and one query could not be planned; [both are mended](bugs/types-and-order-lost-in-rewrites.md). Three tripped the same assertion. Each of those divides by `nullif(5, 0)` or the like, which Calcite works out while the division keeps its nullable type. With assertions off, all three gave PostgreSQL's answer. Two were refused as "never meet" in a way that the test cannot confirm: a subquery tests `<` or `<>` between the samples of two loci that the outer query joins. That test is never true, but PostgreSQL answers.
 
 The 17 scripts that showed the bugs of 0.2.0 in SQL all hold on the same code.
 

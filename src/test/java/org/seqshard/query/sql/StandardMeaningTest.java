@@ -169,6 +169,7 @@ class StandardMeaningTest {
   @ValueSource(
       strings = {
         "JOIN regions b USING (locus) %s",
+        "JOIN regions b ON overlapping(a.locus, b.locus) IS TRUE %s",
         "JOIN regions b ON distance(a.locus, b.locus) < 100 %s",
         "JOIN regions b ON distance(b.locus, a.locus) BETWEEN 5 AND 100 %s",
         "JOIN regions b ON 100 > distance(a.locus, b.locus) + 1 %s",

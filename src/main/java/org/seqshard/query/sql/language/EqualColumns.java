@@ -45,7 +45,7 @@ record EqualColumns(SqlJoin join, String column) {
     }
     List<SqlNode> operands = call.getOperandList();
     return switch (call.getKind()) {
-      case AND -> operands.stream().anyMatch(this::followFrom);
+      case AND, IS_TRUE -> operands.stream().anyMatch(this::followFrom);
       case OR -> operands.stream().allMatch(this::followFrom);
       case EQUALS, IS_NOT_DISTINCT_FROM ->
           equates(operands.getFirst(), operands.getLast()) || isNullApart(call);
