@@ -19,6 +19,18 @@ seqshard bench costs --size 20M --all --seconds 4 --check 1 --only single/promot
 
 No count was wrong and no census failed. The runs of one build differ by more than the builds do, since the nodes are still compiling. So a cost of a tenth would not show here, and nothing was timed on a large cluster.
 
+The same again once loads were charged too, with `c1e3b72`. The machine was not as quiet: its cores waited for the host 11, 14 and 1 s in the runs of 0.2.0, and 130, 51 and 1 s in the others. In the one quiet pair, the last, the waits are alike and the CPU time is 7% higher.
+
+| | 0.2.0 | `c1e3b72` | medians |
+| --- | --- | --- | --- |
+| wait at 500 a second, p50, ms | 1.71, 1.39, 1.45 | 2.23, 1.95, 1.47 | 1.34 |
+| the same, p99 | 9.88, 9.57, 9.44 | 12.66, 11.70, 9.69 | 1.22 |
+| CPU ms, a single motif in promoters | 4.06, 3.93, 4.34 | 4.57, 5.70, 4.58 | 1.13 |
+| a repeat in promoters | 5.16, 6.15, 5.43 | 5.22, 5.14, 5.18 | 0.95 |
+| a repeat in genes | 14.42, 16.60, 11.59 | 14.83, 13.84, 10.78 | 0.96 |
+| a satellite | 5.69, 5.96, 7.52 | 6.04, 6.24, 5.13 | 1.01 |
+| CPU seconds of the whole run | 262, 251, 237 | 282, 276, 254 | 1.10 |
+
 An earlier comparison, with `a8e0080`, gave these CPU ms, again 0.2.0 first:
 
 | | 0.2.0 | `a8e0080` |
