@@ -16,6 +16,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A batch within the limits ends the node that builds it, and then the next](builds-are-in-no-budget.md) | `e2e/batches.test.js`, `BulkMemoryTest` | 7f1f406 |
+| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | `PlannerTest`, `PostgresAgreesTest` | 706a30f |
 | [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js`, `ApiTest` | 6f3d3aa |
 | [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | d256aca |
 | [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PostgresAgreesTest`, `PlannerTest` | 0e3aa42 |
@@ -49,7 +50,6 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A BED's strands are dropped in silence](bed-strands-dropped.md) | `MisreadRegionsTest` | 7d8fb1c |
 | [After a restart, a query's id cancels another query](cancel-hits-another-query.md) | `CallersTest` | 736470b |
 | [A cancelled query is sent again to the next URL](cancelled-query-runs-again.md) | `HttpServiceTest` | 736470b |
-| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | `PlannerTest`, `PostgresAgreesTest` | 1b0408f |
 | [Nothing bounds the catalog's bytes](catalog-has-no-bound.md) | `CatalogStateTest` | ed0d95d |
 | [A change whose reply is lost is made again, over a later change](change-made-twice.md) | `ChangeOnceTest`, `OpenChangeTest` | 5e6d25f |
 | [A change that does not fit the disks is built again and again, and keeps them full](change-that-does-not-fit-the-disks.md) | `TriesTest`, `FullDisksTest`, `LoaderTest` | cb974e6 |
@@ -87,6 +87,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A drain leaves one voter, and one lost disk takes back a version](drain-leaves-one-voter.md) | `VoterFaultsTest` | 84c322d |
 | [`drain` calls a node empty that has only changed its name](drain-loses-a-renamed-node.md) | `DrainTest` | 9be7357 |
 | [`drain` says "can be stopped" of a node whose listing began while it waited](drain-misses-work-begun-while-it-waits.md) | `DrainTest` | 33af1dd |
+| [Drain does not wait for a restore](drain-passes-over-a-restore.md) | `DrainedTransferTest` | 660ff3a |
 | [`drain` never ends while another node's disk is full](drain-stuck-beside-full-disk.md) | `UpkeepTest` | e675374 |
 | [`drain` calls a node empty on the word of one that is cut off](drain-trusts-cut-off-node.md) | `DrainTest` | dcfd46d |
 | [Nodes that `drain` has called empty get the only copies of a load](drained-nodes-get-only-copies.md) | `CopiesTest` | dcfd46d |
@@ -137,6 +138,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
 | [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 04e91ae |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
+| [A million contigs with long names are refused](many-contigs-now-too-large.md) | `GenomeStagerTest` |  |
 | [A merge that spans a purge leaves a file after `purge` has exited with 0](merge-outlives-a-purge.md) | `SweeperTest` | 63a4356 |
 | [The upgrade never ends with the room that the manual asks for](migration-stuck-with-stated-room.md) | `MigrationCrashTest`, `ChoresTest` | dcfd46d |
 | [`min` or `max` of long text over many groups ends a node](min-max-text-ends-node.md) | `PlannerTest` | 7c53c4d |
@@ -165,6 +167,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [Queries that take long to plan keep others out](planning-starves-others.md) | `PlannerTest` | 0e3aa42 |
 | [`position(x IN ('ACGT'))` is one too high](position-in-parenthesised-text.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Two rare files put a promoter in the wrong place](promoter-in-wrong-place.md) | `MisreadRegionsTest` | 406c8d5 |
+| [A gene gets a second promoter, depending on the order of the rows](promoters-depend-on-row-order.md) | `MisreadRegionsTest` |  |
 | [After the upgrade, `purge` keeps a track that was replaced under 0.1.0](purge-after-upgrade-keeps-replaced-track.md) | `PurgeTest` | dcfd46d |
 | [A purge that starts again builds on a state older than its ticket](purge-builds-on-an-older-state.md) | `PurgeTest` | bae57a6 |
 | [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | fa773f1 |
@@ -208,6 +211,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`since_index` covers a change that its client cannot see yet](since-index-covers-unseen-change.md) | `ChangeOnceTest` | 935de13 |
 | [A change with `since` is made although one of its samples has changed](since-passes-over-changed-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A slow disk on the leader holds up every change](slow-disk-on-leader-stops-changes.md) | `SlowLeaderTest` | 07cf372 |
+| [A slow upload of a draft assembly stops another load's build](slow-upload-stops-builds.md) | `BulkMemoryTest` |  |
 | [Small breaks in the command line](small-command-line.md) | `ClientTest`, `FolderLockTest`, `ChangeOnceTest`, `e2e/commands.test.js` | 736470b |
 | [Small breaks in the HTTP API, the formats and the audit log](small-http-and-formats.md) | `OutputFormatTest`, `HttpServiceTest`, `CallersTest` | 736470b |
 | [Small breaks in `versions`, `restart`, `status --wait` and the upgrade](small-operator-commands.md) | `CatalogStateTest`, `e2e/commands.test.js` | e88a160 |
@@ -230,6 +234,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The first voter and a node with `--recover` regroup in turn for ever](two-nodes-regroup-in-turn.md) | `RecoveryTurnsTest`, `OwnPastTest` | cc9ef25 |
 | [Two nodes that are both given `--recover` form two catalogs](two-recoveries-form-two-catalogs.md) | `RecoveryTurnsTest` | 466113b |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |
+| [Three rare faults of rewrites: an order lost, a 500 and a refusal](types-and-order-lost-in-rewrites.md) | `RowOrderTest`, `StandardMeaningTest` | 706a30f |
 | [A node that nobody can call counts as up](uncallable-node-counts-as-up.md) | `VoterFaultsTest`, `CallBacksTest`, `BuildTurnsTest` | e34878b |
 | [A `UNION` with text makes another branch sort its numbers as text](union-sorts-branch-as-text.md) | `StandardMeaningTest` | 9a30c15 |
 | [`versions --unpin P --days 365` ends a version that the new rule retains](unpin-with-wider-rule-ends-version.md) | `CatalogStateTest` | 41c9723 |

@@ -2,7 +2,7 @@
 
 **State:** partly fixed
 
-**Test:** `MemoryBudgetTest.listingsThatHaveBegunOverdrawABoundedAmount`, `listingThatHasBegunWaitsForMore`, `listingsNeverWaitForEachOther`, `listingsThatHaveBegunGrowOneAtATime`, `listingsThatGrowWhileTheyGiveRowsAllEnd` (expected to fail), `ScatterPressureTest.countWithinAnAnswerThatHasBegunGoesOnWhileOthersHoldTheMemory`, `listingThatHasBegunWaitsForAPlaceOnTheShards`
+**Test:** `MemoryBudgetTest.listingsThatHaveBegunOverdrawABoundedAmount`, `listingThatHasBegunWaitsForMore`, `listingsNeverWaitForEachOther`, `listingsThatHaveBegunAndGrowSideBySideAllEnd` (expected to fail), `ScatterPressureTest.countWithinAnAnswerThatHasBegunGoesOnWhileOthersHoldTheMemory`, `listingThatHasBegunWaitsForAPlaceOnTheShards`
 
 Found by an independent model-run tester of the fixes. [Charging for replies](repeat-censuses-end-a-node.md) had made it worse than in 0.2.0. We showed it again on three nodes: a listing was begun, unread sorts filled the budget, and the listing was read on. One with `sequence_at` broke after 30,256 of 400,001 lines, and a `UNION ALL` with a sort broke too.
 
@@ -21,8 +21,6 @@ Found by an independent model-run tester of the fixes. [Charging for replies](re
 
 **Cost.** Queries can hold a sixteenth of the heap more.
 
-**Listings that broke each other.** Four listings at once, each a `UNION ALL` with a large sort in its second arm, filled the budget side by side. Two of the four broke in each of two rounds, on one node. Now only one listing that has begun may grow by more than 12 MiB between two batches of its answer, and the others wait with little in hand. All eight then came whole, the last after 6 s where one alone takes 3. The turn ends with the next batch, so a slow client does not keep it.
+**Left.** Listings that have begun and then all need large sorts could wait for each other for ever. So if they would need over 320 MiB together, the last to ask still breaks.
 
-**Not chosen.** Admitting only one large listing at a time would also make plain sorted listings wait for each other's clients.
-
-**Left.** Listings that already hold much while they give rows, and then all need more, could wait for each other for ever. That takes a second large sort, or a large `DISTINCT`. If they would need over 320 MiB together, the last to ask still breaks. Only sorts and groups on disk would end that.
+**A fix of that, undone.** Four listings at once, each a `UNION ALL` with a large sort in its second arm, showed it: two of the four broke in each of two rounds. We then let only one begun listing at a time grow by more than 12 MiB between two batches, and all came whole. But an independent model-run tester showed that one user's slow join kept that turn for minutes, with the memory nearly all free, and that a plain listing with `sequence_at` needed the turn too and stood still. That is worse than a broken transfer under pressure, so the fix was taken out. Taking turns only while memory is short was not tried. Only sorts and groups on disk would end the bug altogether.

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task that finds no room waits. One at a time, the <i>leader</i>, may go past the limit that
  * the others share, and never waits for one that waits: that one must give way, and drop what it
- * holds. So some task always ends. Thread-safe.
+ * holds. So some task always ends. A leader that holds little and has stopped growing may be
+ * waiting for its client, and loses its place to a task that needs it. Thread-safe.
  */
 public final class BulkMemory {
   private static final long STEP_BYTES = 1 << 20;
@@ -30,6 +31,8 @@ public final class BulkMemory {
 
   /** Queries do not tell when they give bytes back. */
   private static final long LOOK_MILLIS = 50;
+
+  private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final ScopedValue<Task> CURRENT = ScopedValue.newInstance();
 
@@ -83,7 +86,7 @@ public final class BulkMemory {
       var task = new Task();
       try {
         if (!first) {
-          task.lead();
+          task.lead(true);
         }
         return task.run(work::get);
       } catch (SeqshardException e) {
@@ -96,8 +99,10 @@ public final class BulkMemory {
 
   /** Waits until the present task leads. Several that grow large side by side would give way. */
   public static void expectMuch() {
-    if (CURRENT.isBound()) {
-      CURRENT.get().lead();
+    if (CURRENT.isBound() && !CURRENT.get().expectsMuch) {
+      // Once only: having lost its place, it must not keep its client waiting for that.
+      CURRENT.get().expectsMuch = true;
+      CURRENT.get().lead(false);
     }
   }
 
@@ -137,6 +142,9 @@ public final class BulkMemory {
     private long bytes;
     private long steps;
     private boolean gaveWay;
+    private boolean expectsMuch;
+    private boolean needsRoom;
+    private long grewNanos;
 
     <T, X extends Exception> T run(FailableSupplier<T, X> work) throws X {
       try {
@@ -164,7 +172,7 @@ public final class BulkMemory {
                 .formatted(mostSteps));
       }
       if (needed > steps) {
-        await(() -> tryTake(needed - steps));
+        await(true, () -> tryTake(needed - steps));
       }
       bytes += more;
     }
@@ -187,23 +195,34 @@ public final class BulkMemory {
           heldSteps + more <= mostSteps
               && ((!leaderIsShort && shared <= sharedSteps && tryHold(more))
                   || (tryLead() && tryHold(more)));
-      steps += taken ? more : 0;
+      if (taken) {
+        steps += more;
+        grewNanos = System.nanoTime();
+      }
       return taken;
     }
 
-    void lead() {
-      await(this::tryLead);
+    void lead(boolean forRoom) {
+      await(forRoom, this::tryLead);
     }
 
     private boolean tryLead() {
-      if (leader == null && equals(waiting.peek())) {
+      if (leader == null ? equals(waiting.peek()) : needsRoom && leader.isIdle()) {
         leader = this;
+        grewNanos = System.nanoTime();
       }
       return equals(leader);
     }
 
-    private void await(BooleanSupplier granted) {
+    private boolean isIdle() {
+      return steps < sharedSteps / 2
+          && System.nanoTime() - grewNanos > IDLE_AFTER_NANOS
+          && !waiting.contains(this);
+    }
+
+    private void await(boolean forRoom, BooleanSupplier granted) {
       synchronized (BulkMemory.this) {
+        needsRoom = forRoom;
         waiting.add(this);
         try {
           for (long waitedMillis = 0; !granted.getAsBoolean(); ) {

@@ -24,9 +24,6 @@ public final class MemoryBudget {
   /** A user may hold so many times what is left free, so some is always left for the next. */
   private static final int TIMES_THE_FREE = 5;
 
-  /** The five other heavy queries may so grow by less than the overdraft. */
-  private static final int SHARE_GROWN_FREELY = 32;
-
   private static final long LOOK_NANOS = 10_000_000;
 
   static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -44,9 +41,6 @@ public final class MemoryBudget {
 
   /** What each query that waits needs in all. */
   private final Map<Claim, Long> waiting = new HashMap<>();
-
-  /** The one listing that may grow much before its next rows. */
-  private @Nullable Claim growing;
 
   private volatile long freeBytes;
 
@@ -124,26 +118,12 @@ public final class MemoryBudget {
     waiting.remove(claim);
   }
 
-  /** One that waits for memory holds up no other, which may be the one to give it some. */
-  private synchronized boolean mayGrow(Claim claim) {
-    if (growing == null) {
-      growing = claim;
-    }
-    return claim.equals(growing) || waiting.containsKey(growing);
-  }
-
-  private synchronized void stopGrowing(Claim claim) {
-    growing = claim.equals(growing) ? null : growing;
-  }
-
   /** All that one query holds, in however many leases. */
   public final class Claim {
     private final String user;
     private final BooleanSupplier answerHasBegun;
     private final Cancellation cancellation;
     private volatile long heldBytes;
-    private volatile long heldAtLastRows;
-    private volatile boolean mayBeGrowing;
 
     public Claim(String user, BooleanSupplier answerHasBegun, Cancellation cancellation) {
       this.user = user;
@@ -157,36 +137,9 @@ public final class MemoryBudget {
           ScopedValue.where(current, this)
               .call(
                   () -> {
-                    try {
-                      query.run();
-                    } finally {
-                      gaveRows();
-                    }
+                    query.run();
                     return true;
                   });
-    }
-
-    /**
-     * To be called with each batch of the answer, after which the query may wait for its client.
-     */
-    public void gaveRows() {
-      heldAtLastRows = heldBytes;
-      if (mayBeGrowing) {
-        mayBeGrowing = false;
-        stopGrowing(this);
-      }
-    }
-
-    /** Listings that filled the budget side by side could neither be refused nor all end. */
-    private void awaitTurnToGrow(long bytes) {
-      if (heldBytes + bytes - heldAtLastRows > totalBytes / SHARE_GROWN_FREELY
-          && answerHasBegun.getAsBoolean()) {
-        mayBeGrowing = true;
-        while (!mayGrow(this) && !Thread.currentThread().isInterrupted()) {
-          cancellation.check();
-          LockSupport.parkNanos(LOOK_NANOS);
-        }
-      }
     }
 
     /** Listings that have begun may overdraw by a sixth, so that most never have to wait. */
@@ -234,9 +187,6 @@ public final class MemoryBudget {
     /** Throws OVERLOADED or TOO_LARGE if the bytes cannot be had. */
     @Override
     public void take(long bytes) {
-      if (claim != null) {
-        claim.awaitTurnToGrow(bytes);
-      }
       if (!tryTake(bytes) && (claim == null || !claim.await(this, bytes))) {
         throw refusal(bytes);
       }

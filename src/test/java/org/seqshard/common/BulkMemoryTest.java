@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -97,6 +98,28 @@ class BulkMemoryTest {
 
     var failure = assertThrows(CompletionException.class, upload::join).getCause();
     assertTrue(failure instanceof SeqshardException e && e.code() == ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void uploadThatLeadsAndWaitsForItsClientHoldsUpNoBuild() throws Exception {
+    var leads = new CompletableFuture<Boolean>();
+    var sent = new CompletableFuture<Boolean>();
+    var upload =
+        start(
+            () ->
+                bulk.once(
+                    () -> {
+                      BulkMemory.expectMuch();
+                      return leads.complete(take(10)) && sent.join() && take(10);
+                    }));
+    assertTrue(leads.join());
+
+    try {
+      assertTrue(start(() -> bulk.untilDone(() -> take(500))).get(40, TimeUnit.SECONDS));
+    } finally {
+      sent.complete(true);
+    }
+    assertTrue(upload.join());
   }
 
   @Test

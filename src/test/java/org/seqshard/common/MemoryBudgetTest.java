@@ -81,10 +81,8 @@ class MemoryBudgetTest {
 
   @Test
   void listingsNeverWaitForEachOther() {
-    Claim listing = begun();
-    Lease second = lease(listing);
+    Lease second = lease(begun());
     second.take(200 * MIB);
-    listing.gaveRows();
     CompletableFuture<Boolean> first = startWaiting(200 * MIB);
 
     Lease others = budget.new Lease("others");
@@ -96,44 +94,17 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void listingsThatHaveBegunGrowOneAtATime() {
-    Claim first = begun();
-    Lease sort = lease(first);
-    sort.take(150 * MIB);
-    CompletableFuture<Boolean> second = startWaiting(150 * MIB);
-
-    sort.take(100 * MIB);
-    first.gaveRows();
-    sort.close();
-    assertTrue(second.join());
-  }
-
-  @Test
-  void listingWhoseClientReadsSlowlyKeepsNoOtherFromGrowing() {
-    Claim first = begun();
-    lease(first).take(100 * MIB);
-    CompletableFuture<Boolean> second = startWaiting(100 * MIB);
-
-    first.gaveRows();
-    assertTrue(second.join());
-  }
-
-  @Test
   @ExpectedToFail("Sorts and groups cannot go to disk")
-  void listingsThatGrowWhileTheyGiveRowsAllEnd() {
-    Claim first = begun();
-    Lease firstRows = lease(first);
-    firstRows.take(150 * MIB);
-    first.gaveRows();
-    Claim second = begun();
-    Lease secondRows = lease(second);
-    secondRows.take(150 * MIB);
-    second.gaveRows();
-    CompletableFuture<Boolean> firstTaken = startWaiting(firstRows, 50 * MIB);
-    var _ = firstTaken.thenRun(firstRows::close);
+  void listingsThatHaveBegunAndGrowSideBySideAllEnd() {
+    Lease first = lease(begun());
+    first.take(150 * MIB);
+    Lease second = lease(begun());
+    second.take(150 * MIB);
+    CompletableFuture<Boolean> firstTaken = startWaiting(first, 50 * MIB);
+    var _ = firstTaken.thenRun(first::close);
 
-    try (secondRows) {
-      assertDoesNotThrow(() -> secondRows.take(50 * MIB));
+    try (second) {
+      assertDoesNotThrow(() -> second.take(50 * MIB));
     }
     assertTrue(firstTaken.join());
   }

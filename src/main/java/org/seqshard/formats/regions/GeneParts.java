@@ -1,6 +1,7 @@
 package org.seqshard.formats.regions;
 
 import com.google.common.primitives.Ints;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,10 @@ final class GeneParts {
       Part first, Map<String, String> labels, long start, long end, int parts, boolean numbered) {}
 
   private final SequencedMap<String, Gene> waiting = new LinkedHashMap<>();
+
+  /** Finds a waiting gene that is not the first of its ID by any one of its labels. */
+  private final Map<String, String> keysByLabel = new HashMap<>();
+
   private final SeenNames seen = new SeenNames();
   private final String fileName;
   private final Predicate<String> isCircular;
@@ -53,6 +58,14 @@ final class GeneParts {
     Row row = part.row;
     String id = identity(row.attributes());
     String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
+    if (differingLabel(waiting.get(key), row) != null) {
+      key =
+          labelKeys(row, labels(row))
+              .map(keysByLabel::get)
+              .filter(other -> other != null && differingLabel(waiting.get(other), row) == null)
+              .findFirst()
+              .orElse(key);
+    }
     Gene gene = waiting.get(key);
     for (String label = differingLabel(gene, row);
         label != null;
@@ -71,6 +84,10 @@ final class GeneParts {
               .formatted(Refusal.quote(id)));
     }
     waiting.put(key, gene);
+    if (id != null && !key.equals(row.chrom() + "\t" + id)) {
+      String own = key;
+      labelKeys(row, gene.labels).forEach(label -> keysByLabel.putIfAbsent(label, own));
+    }
     waitingBytes += gene.first.row.bytes();
     memory.reach(waitingBytes);
     while (waitingBytes > MOST_WAITING_BYTES) {
@@ -101,6 +118,11 @@ final class GeneParts {
       }
     }
     return null;
+  }
+
+  private static Stream<String> labelKeys(Row row, Map<String, String> labels) {
+    return labels.entrySet().stream()
+        .map(label -> row.chrom() + "\t" + identity(row.attributes()) + "\t" + label);
   }
 
   private static Map<String, String> labels(Row row) {
@@ -157,8 +179,13 @@ final class GeneParts {
   }
 
   private void passOn() {
-    Gene gene = waiting.pollFirstEntry().getValue();
+    var oldest = waiting.pollFirstEntry();
+    Gene gene = oldest.getValue();
     Part first = gene.first;
+    if (!keysByLabel.isEmpty()) {
+      labelKeys(first.row, gene.labels)
+          .forEach(label -> keysByLabel.remove(label, oldest.getKey()));
+    }
     waitingBytes -= first.row.bytes();
     if (gene.parts > 1
         && !gene.numbered

@@ -28,7 +28,7 @@ import org.seqshard.index.spill.ByteWriter;
  */
 public final class Directory {
   private static final int CONTIG_BYTES = 64;
-  private static final int BIN_BYTES = 96;
+  static final int BIN_BYTES = 96;
 
   private final List<Contig> contigs = new ArrayList<>();
   private final List<Bin> bins = new ArrayList<>();

@@ -1,10 +1,12 @@
 package org.seqshard.index.bins;
 
+import com.carrotsearch.hppc.LongArrayList;
 import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,14 +95,26 @@ public final class GenomeStager {
   }
 
   private static FileRef write(PackedGenome genome, MemorySegment table, FileStore store) {
-    var directory = Directory.read(table);
-    long[] contigStarts = new long[directory.bins().size()];
-    for (int i = 0; i < genome.contigs().size(); i++) {
-      for (Bin bin : directory.contigs().get(i).bins()) {
-        contigStarts[bin.ordinal()] = genome.contigs().get(i).start();
+    List<Bin> bins = new ArrayList<>();
+    var contigStarts = new LongArrayList();
+    var reader = new ContigReader(table);
+    for (var contig : genome.contigs()) {
+      for (Bin bin : reader.next().bins()) {
+        WorkMemory.take(Directory.BIN_BYTES);
+        // With the name that is held already: there may be a million long ones.
+        bins.add(
+            new Bin(
+                bin.key(),
+                bin.ordinal(),
+                contig.name(),
+                bin.chromLength(),
+                bin.start(),
+                bin.end(),
+                bin.flipped()));
+        contigStarts.add(contig.start());
       }
     }
-    List<Bin> bins = directory.bins().stream().sorted(Comparator.comparingInt(Bin::key)).toList();
+    bins.sort(Comparator.comparingInt(Bin::key));
     long[] offsets = new long[bins.size() + 1];
     var delta = new ByteWriter();
     var steps = new DeltaWriter(delta);
@@ -109,7 +123,7 @@ public final class GenomeStager {
     try (FileOutput out = store.create(FileKind.STAGED_GENOME)) {
       for (int i = 0; i < bins.size(); i++) {
         Bin bin = bins.get(i);
-        long contigStart = contigStarts[bin.ordinal()];
+        long contigStart = contigStarts.get(bin.ordinal());
         long from = contigStart + bin.textStart();
         long to = contigStart + bin.textEnd();
         byte[] spelling = spellings.of(contigStart + bin.start(), contigStart + bin.end());

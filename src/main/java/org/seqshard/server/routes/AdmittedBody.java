@@ -2,7 +2,7 @@ package org.seqshard.server.routes;
 
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
-import org.apache.commons.io.function.IOTriConsumer;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.server.admission.Admission;
 import org.seqshard.server.admission.LaneTicket;
@@ -20,13 +20,12 @@ final class AdmittedBody {
     this.start = exchange.startOfBody(LIGHT_BYTES);
   }
 
-  void use(Admission admission, IOTriConsumer<LaneTicket, MemoryBudget.Claim, byte[]> work)
-      throws IOException {
+  void use(Admission admission, IOBiConsumer<LaneTicket, byte[]> work) throws IOException {
     try (LaneTicket ticket = admission.admit(exchange.caller().name(), exchange.cancellation())) {
       var claim =
           MemoryBudget.OF_HEAP
           .new Claim(ticket.user(), ticket::answerHasBegun, exchange.cancellation());
-      claim.run(() -> work.accept(ticket, claim, whole(ticket)));
+      claim.run(() -> work.accept(ticket, whole(ticket)));
     }
   }
 

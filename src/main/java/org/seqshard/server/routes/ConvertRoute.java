@@ -32,7 +32,7 @@ record ConvertRoute(Admission admission) {
   private void convert(Exchange exchange) throws IOException {
     var body = new AdmittedBody(exchange);
     OutputFormat format = QueryRoute.format(exchange);
-    body.use(admission, (ticket, _, bytes) -> write(exchange, ticket, bytes, format));
+    body.use(admission, (ticket, bytes) -> write(exchange, ticket, bytes, format));
   }
 
   private static void write(Exchange exchange, LaneTicket ticket, byte[] body, OutputFormat format)

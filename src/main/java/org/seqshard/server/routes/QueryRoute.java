@@ -54,9 +54,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    body.use(
-        admission,
-        (ticket, claim, bytes) -> answer(exchange, ticket, claim, bytes, format, search));
+    body.use(admission, (ticket, bytes) -> answer(exchange, ticket, bytes, format, search));
   }
 
   static OutputFormat format(Exchange exchange) {
@@ -64,12 +62,7 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   }
 
   private void answer(
-      Exchange exchange,
-      LaneTicket ticket,
-      MemoryBudget.Claim claim,
-      byte[] body,
-      OutputFormat format,
-      Search search)
+      Exchange exchange, LaneTicket ticket, byte[] body, OutputFormat format, Search search)
       throws IOException {
     try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
       Query query = parse(body, memory);
@@ -81,21 +74,11 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
         Result result = sql.run(query, engine, exchange.cancellation(), ticket::becomeHeavy);
         try (RowSource _ = result.rows()) {
           format.check(result.headings());
-          var watched =
-              new Result(
-                  result.headings(),
-                  result
-                      .rows()
-                      .map(
-                          batch -> {
-                            claim.gaveRows();
-                            return batch;
-                          }));
           exchange.setHeader("Seqshard-Version", Long.toString(engine.dataset().version()));
           exchange.note("version", engine.dataset().version());
           exchange.send(
               format.contentType(),
-              out -> exchange.note("rows", format.write(watched, out)),
+              out -> exchange.note("rows", format.write(result, out)),
               ticket::beginAnswer);
         }
       }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static org.seqshard.formats.Inputs.assertRefused;
 
+import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -293,6 +294,20 @@ class MisreadRegionsTest {
 
     assertEquals(String.join(" ", expected), places("a?promoters=10:5", first + second));
     assertEquals(String.join(" ", expected.reversed()), places("a?promoters=10:5", second + first));
+  }
+
+  @Test
+  void genesThatShareAnIdHaveOnePromoterEachInAnyOrder() throws IOException {
+    List<String> rows =
+        List.of(
+            "chr1|.|gene|101|200|.|+|.|ID=g;Name=x;locus_tag=A\n",
+            "chr1|.|gene|301|400|.|+|.|ID=g;Name=y;locus_tag=B\n",
+            "chr1|.|gene|501|600|.|+|.|ID=g;locus_tag=B\n");
+
+    for (List<String> order : Collections2.permutations(rows)) {
+      String found = places("a?promoters=10:5", String.join("", order));
+      assertEquals(List.of("290-305", "90-105"), Stream.of(found.split(" ")).sorted().toList());
+    }
   }
 
   @Test

@@ -31,14 +31,18 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.delta.Template;
 import org.seqshard.index.delta.TemplateIndex;
 import org.seqshard.index.delta.TemplatePages;
@@ -64,6 +68,19 @@ class GenomeStagerTest {
   @BeforeEach
   void openStore(@TempDir Path folder) {
     store = FileStore.scratch(folder);
+  }
+
+  @Test
+  void namesOfContigsAreHeldOnce() {
+    String fasta =
+        IntStream.range(0, 20_000)
+            .mapToObj(contig -> ">" + contig + "n".repeat(990) + "\nGATTACA\n")
+            .collect(Collectors.joining());
+    var budget = new MemoryBudget(36 << 20, 36 << 20);
+
+    var staged = WorkMemory.call(budget, () -> Uncheck.get(() -> stage(fasta, RADIUS)));
+
+    assertEquals(20_000, staged.contigs());
   }
 
   static IntStream seeds() {
