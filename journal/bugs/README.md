@@ -138,7 +138,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
 | [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 04e91ae |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
-| [A million contigs with long names are refused](many-contigs-now-too-large.md) | `GenomeStagerTest` |  |
+| [A million contigs with long names are refused](many-contigs-now-too-large.md) | `GenomeStagerTest` | b71c889 |
 | [A merge that spans a purge leaves a file after `purge` has exited with 0](merge-outlives-a-purge.md) | `SweeperTest` | 63a4356 |
 | [The upgrade never ends with the room that the manual asks for](migration-stuck-with-stated-room.md) | `MigrationCrashTest`, `ChoresTest` | dcfd46d |
 | [`min` or `max` of long text over many groups ends a node](min-max-text-ends-node.md) | `PlannerTest` | 7c53c4d |
@@ -167,7 +167,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [Queries that take long to plan keep others out](planning-starves-others.md) | `PlannerTest` | 0e3aa42 |
 | [`position(x IN ('ACGT'))` is one too high](position-in-parenthesised-text.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Two rare files put a promoter in the wrong place](promoter-in-wrong-place.md) | `MisreadRegionsTest` | 406c8d5 |
-| [A gene gets a second promoter, depending on the order of the rows](promoters-depend-on-row-order.md) | `MisreadRegionsTest` |  |
+| [A gene gets a second promoter, depending on the order of the rows](promoters-depend-on-row-order.md) | `MisreadRegionsTest` | b71c889 |
 | [After the upgrade, `purge` keeps a track that was replaced under 0.1.0](purge-after-upgrade-keeps-replaced-track.md) | `PurgeTest` | dcfd46d |
 | [A purge that starts again builds on a state older than its ticket](purge-builds-on-an-older-state.md) | `PurgeTest` | bae57a6 |
 | [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | fa773f1 |
@@ -176,6 +176,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A purge misses a copy of the catalog that a crash left half saved](purge-misses-half-saved-catalog.md) | `NodeFolderTest` | 41c9723 |
 | [A purge of a very large catalog ends nodes](purge-of-full-catalog-ends-nodes.md) | `SeatFoldersTest` | 62c61a5 |
 | [A purge that starts again erases what was removed after it began](purge-starts-again-as-a-new-one.md) | `PurgeTest` | 41c9723 |
+| [A purge that makes the cohort deep fails with the room that the manual asks for](purge-that-turns-deep-fails-with-stated-room.md) | `PurgeTest` |  |
 | [`purge` exits with 0 while nodes still map the old files](purged-files-stay-mapped.md) | `MappingsTest`, `WarmFilesTest` | 7d8fb1c |
 | [`queries` lists only a part, in silence](queries-lists-a-part.md) | `OutageTest` | f4da6a0 |
 | [Quoted cells in a VCF, GTF or GFF3 lose ends and names](quoted-cells-in-gff-and-vcf.md) | `MisreadRegionsTest` | 5945cf6 |
@@ -211,7 +212,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`since_index` covers a change that its client cannot see yet](since-index-covers-unseen-change.md) | `ChangeOnceTest` | 935de13 |
 | [A change with `since` is made although one of its samples has changed](since-passes-over-changed-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A slow disk on the leader holds up every change](slow-disk-on-leader-stops-changes.md) | `SlowLeaderTest` | 07cf372 |
-| [A slow upload of a draft assembly stops another load's build](slow-upload-stops-builds.md) | `BulkMemoryTest` |  |
+| [A slow upload of a draft assembly stops another load's build](slow-upload-stops-builds.md) | `BulkMemoryTest` | b71c889 |
 | [Small breaks in the command line](small-command-line.md) | `ClientTest`, `FolderLockTest`, `ChangeOnceTest`, `e2e/commands.test.js` | 736470b |
 | [Small breaks in the HTTP API, the formats and the audit log](small-http-and-formats.md) | `OutputFormatTest`, `HttpServiceTest`, `CallersTest` | 736470b |
 | [Small breaks in `versions`, `restart`, `status --wait` and the upgrade](small-operator-commands.md) | `CatalogStateTest`, `e2e/commands.test.js` | e88a160 |

@@ -18,3 +18,5 @@ A lead from a model-run tester, seen once each way. Small changes waited over 11
 - The wait has an end. Builds take turns in order of arrival, and a turn is taken from a node that is down.
 
 No small change would remove it. A load that went first would move the dictionaries' ends, at which the running build has placed all its new text. That build would have to start again, and small loads could then starve it.
+
+An independent model-run tester checked that argument, and agrees that the wait breaks no promise. It asked that the entry stay open, since the load that had not committed after 330 s was not tried again under the same faults.

@@ -64,11 +64,15 @@ public record BuildSteps(Build build, CatalogState parent) {
         Ranges.bySection(task.getRebuild() ? List.of() : parent.ranges());
     BinTask bins = task.toBuilder().addAllSections(existing.keySet()).build();
     List<Made> made = build.run("bins", binRanges, Stage.newBuilder().setBins(bins).build());
+    List<Section> chosen =
+        Sections.choose(existing.keySet(), coverage(made), sampleBases(task), parent.settings());
+    // Turning deep can double the index, so with little room that is left to the next load.
+    boolean turnsDeep =
+        Sections.areDeep(chosen) && !Sections.areDeep(Ranges.bySection(parent.ranges()).keySet());
     List<Section> sections =
-        task.getOneSection()
+        task.getOneSection() || (task.getSaveRoom() && turnsDeep)
             ? Sections.of(Sections.NO_TRACK, false)
-            : Sections.choose(
-                existing.keySet(), coverage(made), sampleBases(task), parent.settings());
+            : chosen;
     if (task.getSaveRoom()) {
       sortInPasses(binRanges, sections);
       return build.finish(Set.of());

@@ -161,6 +161,27 @@ class PurgeTest {
   }
 
   @Test
+  void purgeThatSavesRoomLeavesItToTheNextLoadToTurnDeep(@TempDir Path folder) {
+    var settings = LoadCluster.SETTINGS.toBuilder().setRangeBytes(1 << 20).setDeepAt(0);
+    try (var tight = new LoadCluster(folder.resolve("tight"), 3, settings.build())) {
+      tight.load(COHORT.samples(0, 7));
+      var image = tight.catalog.state().toImage().toBuilder();
+      image.getHeadBuilder().getSettingsBuilder().setDeepAt(1);
+      tight.catalog.replace(CatalogState.of(image.build()));
+      tight.commit(new Change(null, false, List.of(Cohort.name(6))));
+      tight.freeBytes = 0;
+
+      tight.nodes.getFirst().purge(false, Optional.empty());
+
+      assertFalse(Sections.areDeep(Ranges.bySection(tight.catalog.state().ranges()).keySet()));
+      tight.assertHoldsExactly(COHORT.samples(0, 6));
+      tight.load(COHORT.samples(6, 7));
+      assertTrue(Sections.areDeep(Ranges.bySection(tight.catalog.state().ranges()).keySet()));
+      tight.assertHoldsExactly(COHORT.samples(0, 7));
+    }
+  }
+
+  @Test
   void purgeThatSavesRoomOutlivesADeathAndThenATryThatFails() {
     cluster.freeBytes = 0;
     var discards = new AtomicInteger();

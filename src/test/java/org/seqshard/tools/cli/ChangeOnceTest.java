@@ -231,7 +231,8 @@ class ChangeOnceTest {
       assertEquals(1, Files.readString(spares).strip().lines().count());
       assertEquals(
           "rw-------", PosixFilePermissions.toString(Files.getPosixFilePermissions(spares)));
-      assertThrows(SeqshardException.class, lone::status);
+      assertEquals(
+          ErrorCode.UNAUTHENTICATED, assertThrows(SeqshardException.class, lone::status).code());
     }
   }
 
