@@ -164,14 +164,11 @@ public final class Regrouping {
 
   private boolean mustAwait(Testimony testimony) {
     Set<String> silent = testimony.awaited();
-    if (!silent.isEmpty() && !silent.equals(awaited)) {
-      awaited = silent;
-      LOG.warn(
-          "This node cannot tell whether its folder is a copy from before {} joined, and waits for"
-              + " them. Start them, even with empty folders. Take those that are gone for good out of"
-              + " --join, or start this node with --recover.",
-          silent);
-    }
+    reportOnce(
+        "This node cannot tell whether its folder is a copy from before {} joined, and waits for"
+            + " them. Start them, even with empty folders. Take those that are gone for good out of"
+            + " --join, or start this node with --recover.",
+        silent);
     return !silent.isEmpty();
   }
 
@@ -259,13 +256,10 @@ public final class Regrouping {
   /** Neither a log that may yet be read nor any running node has more. */
   private boolean isAllThatIsLeft(CatalogState known, Map<String, Remains> frozen) {
     Set<String> unread = Set.copyOf(Maps.filterValues(frozen, Remains::getUnreadable).keySet());
-    if (!unread.isEmpty() && !unread.equals(awaited)) {
-      awaited = unread;
-      LOG.warn(
-          "The voters {} cannot read their catalog logs. Mend that, or give up what only those"
-              + " logs have with --recover.",
-          unread);
-    }
+    reportOnce(
+        "The voters {} cannot read their catalog logs. Mend that, or give up what only those"
+            + " logs have with --recover.",
+        unread);
     return unread.isEmpty() && witnesses.ask(known, true).isPresent();
   }
 
@@ -331,22 +325,25 @@ public final class Regrouping {
   private void reportMissing(List<String> voters, Set<String> answering) {
     Set<String> missing = new TreeSet<>(voters);
     missing.removeAll(answering);
-    if (!missing.equals(awaited)) {
-      awaited = missing;
-      LOG.warn(
-          "This node hears no catalog leader and cannot reach voters {}. Start them, even with"
-              + " empty folders. Only if they are gone for good, start one node with --recover.",
-          missing);
-    }
+    reportOnce(
+        "This node hears no catalog leader and cannot reach voters {}. Start them, even with"
+            + " empty folders. Only if they are gone for good, start one node with --recover.",
+        missing);
   }
 
   private void reportUnfrozen(Set<String> running, boolean withoutLost) {
-    if (withoutLost && !running.isEmpty() && !running.equals(awaited)) {
-      awaited = Set.copyOf(running);
-      LOG.warn(
+    if (withoutLost) {
+      reportOnce(
           "The voters {} are running, but have not handed over their logs. If that lasts, see"
               + " their own logs, or stop them to recover without them.",
           running);
+    }
+  }
+
+  private void reportOnce(String warning, Set<String> nodes) {
+    if (!nodes.isEmpty() && !nodes.equals(awaited)) {
+      awaited = Set.copyOf(nodes);
+      LOG.warn(warning, nodes);
     }
   }
 
