@@ -2,7 +2,7 @@
 
 **State:** partly fixed
 
-**Test:** `OwnPastTest.leftoverCreateWaitsForItsSeeds`, `emptyClusterOfALeftoverCreateGivesWay`, `VoterFaultsTest.operatorsWordRecoversFromLostVoters`, `CatalogStateTest.numbersThatARecoveryLeftOutEndNoVersion`; what is left, `OwnPastTest.leftoverCreateWithoutItsMarkDoesNotAnswer`
+**Test:** `OwnPastTest.leftoverCreateWaitsForItsSeeds`, `emptyClusterOfALeftoverCreateGivesWay`, `VoterFaultsTest.operatorsWordRecoversFromLostVoters`, `CatalogStateTest.numbersThatARecoveryLeftOutEndNoVersion`, `OwnPastTest.secondRecoveryFromOneVersionPassesTheNumbersOfTheFirst`; what is left, `OwnPastTest.leftoverCreateWithoutItsMarkDoesNotAnswer`
 
 The manual admitted both. An independent model-run tester of the operator's tools showed them: an emptied founder answered that there were no samples, and after a recovery version 2 had another content.
 
@@ -18,6 +18,8 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 **Cost.** A recovery from a minority is the one case where versions do not rise by one. A founder with seeds and a token file in a read-only folder waits for its seeds.
 
-**Left.** If the mark is lost too and the token is put back, or there are no seeds, the node answers from an empty cluster until another node starts. Waiting always would close the first of these, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word. Two recoveries from the same version give the same number.
+**Two recoveries from one version** gave the same number, as a model-run tester who checked this entry pointed out. The test showed version 1000002 made after 1000003. The leap now grows by ten for each second since the version was made. A random leap, which the tester proposed, would make the numbers differ but could still go back. The date itself as the number was our first idea; files hold a version in 31 bits, so the growth starts anew every ten days. Six tests that expected exactly 1,000,000 now read the leap from the catalog, and require its start, its least length, and the versions after it.
 
-An independent model-run tester checked these arguments. They hold for lost versions and partitions. A leap drawn at random would make two equal numbers unlikely; that was not built.
+**Left.** If the mark is lost too and the token is put back, the node answers from an empty cluster until another node starts. Waiting always for seeds would close that for a node that has some, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word.
+
+An independent model-run tester checked these arguments. They hold for lost versions and partitions.

@@ -1,5 +1,6 @@
 package org.seqshard.cluster.catalog;
 
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,6 +15,15 @@ public final class Recovery {
 
   /** A century of hourly loads. */
   private static final long VERSION_LEAP = 1_000_000;
+
+  /**
+   * The leap grows by one for each such time since the last version. So a second recovery from that
+   * version, which cannot know of the first, passes the numbers that were given out since.
+   */
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** The growth starts anew after this, since files have 31 bits for a version. */
+  private static final Duration GROWS_FOR = Duration.ofDays(10);
 
   private Recovery() {}
 
@@ -49,10 +59,12 @@ public final class Recovery {
    * given out.
    */
   public static CatalogHead pastLostVersions(CatalogHead head, long millis) {
+    long age = Math.max(0, millis - head.getVersionsList().getLast().getCommittedMillis());
+    long length = VERSION_LEAP + age % GROWS_FOR.toMillis() / TICK.toMillis();
     var leap =
         VersionRecord.newBuilder()
-            .setVersion(head.getVersion() + VERSION_LEAP)
-            .setSkipped(VERSION_LEAP - 1)
+            .setVersion(head.getVersion() + length)
+            .setSkipped(length - 1)
             .setCommittedMillis(millis);
     return head.toBuilder().setVersion(leap.getVersion()).addVersions(leap).addLeaps(leap).build();
   }

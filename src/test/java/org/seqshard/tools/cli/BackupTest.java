@@ -2,6 +2,7 @@ package org.seqshard.tools.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
 import java.io.IOException;
@@ -114,11 +115,13 @@ class BackupTest {
         damageLog(own.folder(0));
       }
       own.start(0);
+      long resumed = own.node(0).catalog().current().version();
+      assertTrue(leaps ? resumed > 1_000_000 : resumed == 1, "version " + resumed);
       own.load(cohort.samples(2, 3));
       if (leaps) {
         assertEquals(ExitCode.OK, run(own, "versions", "--keep", "1"));
       }
-      assertEquals(leaps ? 1_000_003 : 3, own.load(cohort.samples(3, 4)));
+      assertEquals(resumed + 2, own.load(cohort.samples(3, 4)));
 
       assertEquals(ExitCode.BAD_REQUEST, run(own, "backup", backup, "--update"));
       assertEquals(ExitCode.OK, run(own, "backup", earlier, "--update"));
@@ -135,11 +138,13 @@ class BackupTest {
       fresh.stop(0);
       damageLog(fresh.folder(0));
       fresh.start(0);
+      long leapt = fresh.node(0).catalog().current().version();
+      assertTrue(leapt >= 1_000_000);
 
       assertEquals(ExitCode.OK, run(fresh, "restore", backup));
       assertEquals(ExitCode.OK, run(fresh, "restore", backup));
 
-      assertEquals(1_000_002, fresh.load(cohort.samples(1, 2)));
+      assertEquals(leapt + 2, fresh.load(cohort.samples(1, 2)));
       assertEquals(ExitCode.BAD_REQUEST, run(fresh, "restore", backup));
     }
   }

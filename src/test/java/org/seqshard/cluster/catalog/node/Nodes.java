@@ -1,8 +1,10 @@
 package org.seqshard.cluster.catalog.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.CallOptions;
@@ -48,6 +50,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.RaftCall;
 import org.seqshard.wire.Settings;
+import org.seqshard.wire.VersionRecord;
 
 /** Catalogs with real Ratis servers, sockets and folders in one process, and ways to hurt them. */
 final class Nodes implements AutoCloseable {
@@ -315,6 +318,15 @@ final class Nodes implements AutoCloseable {
       await(() -> canRead(node));
       assertEquals(version, read(node), "node " + node);
     }
+  }
+
+  /** All read one version, which is that many changes after a leap from the given one. */
+  void assertAllReadPastALeap(long from, int changes, int... readers) {
+    await(() -> canRead(readers[0]));
+    VersionRecord leap = Iterables.getOnlyElement(at(readers[0]).current().head().getLeapsList());
+    assertEquals(from, leap.getVersion() - leap.getSkipped() - 1);
+    assertTrue(leap.getVersion() >= from + 1_000_000);
+    assertAllRead(leap.getVersion() + changes, readers);
   }
 
   static void await(BooleanSupplier condition) {

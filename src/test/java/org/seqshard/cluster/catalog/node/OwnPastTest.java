@@ -319,14 +319,14 @@ class OwnPastTest {
       nodes.kill(0, 1, 2, 3, 4);
 
       nodes.launch(5, true).join();
-      nodes.assertAllRead(1_000_001, 5, 6);
+      nodes.assertAllReadPastALeap(1, 0, 5, 6);
     }
   }
 
   /** The second voter is as one that was never admitted, or has lost its whole folder. */
   @ParameterizedTest
-  @CsvSource({"nothing, 1", "seats, 1", "., 1000001"})
-  void recoveryLeavesOutNumbersUnlessAMajorityHasItsFolders(String lost, long version)
+  @CsvSource({"nothing, false", "seats, false", "., true"})
+  void recoveryLeavesOutNumbersUnlessAMajorityHasItsFolders(String lost, boolean leaps)
       throws IOException {
     try (var nodes = new Nodes(root, 3)) {
       nodes.commit(0);
@@ -334,7 +334,27 @@ class OwnPastTest {
       Disk.delete(nodes.folder(1).resolve(lost).normalize());
       var _ = nodes.launch(1, false);
       nodes.launch(0, true).join();
-      nodes.assertAllRead(version, 0, 1);
+      if (leaps) {
+        nodes.assertAllReadPastALeap(1, 0, 0, 1);
+      } else {
+        nodes.assertAllRead(1, 0, 1);
+      }
+    }
+  }
+
+  @Test
+  void secondRecoveryFromOneVersionPassesTheNumbersOfTheFirst() {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.commit(0);
+      nodes.kill(nodes.all());
+      nodes.launch(0, true).join();
+      nodes.commit(0);
+      long lost = nodes.commit(0);
+      nodes.kill(0);
+
+      nodes.launch(1, true).join();
+      long next = nodes.commit(1);
+      assertTrue(next > lost, next + " after " + lost);
     }
   }
 
@@ -352,7 +372,7 @@ class OwnPastTest {
       nodes.markFounding();
       IntStream.of(0, 1).forEach(node -> nodes.launch(node, false).isDone());
       nodes.launch(2, recover).join();
-      nodes.assertAllRead(1_000_001, nodes.all());
+      nodes.assertAllReadPastALeap(1, 0, nodes.all());
     }
   }
 
@@ -376,7 +396,7 @@ class OwnPastTest {
     try (var nodes = Nodes.withOneCopy(root, 1)) {
       Files.writeString(snapshotAheadOfTheSavedState(nodes), "damaged");
       nodes.start(0);
-      nodes.assertAllRead(1_000_000, 0);
+      nodes.assertAllReadPastALeap(0, 0, 0);
     }
   }
 

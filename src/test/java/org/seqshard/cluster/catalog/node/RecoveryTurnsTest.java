@@ -45,7 +45,7 @@ class RecoveryTurnsTest {
           .toList()
           .forEach(CompletableFuture::join);
       nodes.commit(6);
-      nodes.assertAllRead(1_000_002, 5, 6, 7);
+      nodes.assertAllReadPastALeap(1, 1, 5, 6, 7);
     }
   }
 

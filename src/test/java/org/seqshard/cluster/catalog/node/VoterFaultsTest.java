@@ -309,8 +309,8 @@ class VoterFaultsTest {
       nodes.kill(nodes.all());
       nodes.launch(1, true).join();
       // One log of three cannot show that no later version was made.
-      long next = version + 1_000_001;
-      assertEquals(next, nodes.commit(1));
+      long next = nodes.commit(1);
+      nodes.assertAllReadPastALeap(version, 1, 1);
       nodes.start(0, 2);
       assertAllRead(next, nodes, nodes.all());
     }
