@@ -2,7 +2,7 @@
 
 **State:** partly fixed
 
-**Test:** `OwnPastTest.rolledBackFounderWaitsForItsSeeds`, `twoRolledBackVotersWaitForTheirSeeds`, `forkThatOutgrewTheRealCatalogDoesNotWin`, `forkWithVersionsOfItsOwnStopsAndKeepsThem`, `RegroupingTest`; what is left, `OwnPastTest.rolledBackFounderWithoutSeedsDoesNotAnswer`
+**Test:** `OwnPastTest.rolledBackFounderWaitsForItsSeeds`, `twoRolledBackVotersWaitForTheirSeeds`, `forkThatOutgrewTheRealCatalogDoesNotWin`, `forkWithVersionsOfItsOwnStopsAndKeepsThem`, `RegroupingTest`, `NodeCommandTest.founderWithoutSeedsWaitsForTheVotersOfItsMark`; what is left, `OwnPastTest.rolledBackFounderWithoutSeedsDoesNotAnswer`
 
 Two independent model-run testers, of the operator's tools and of durability, found it apart. A copy of the first node's folder, made before the others joined, was put back. The node answered from version 0 at once. When the others started it took them into its own Raft group, and then nobody answered.
 
@@ -22,6 +22,8 @@ Two independent model-run testers, of the operator's tools and of durability, fo
 
 **Cost.** A cluster of one or two voters does not restart while a `--join` node that it never listed is silent. Nodes that left before this release are not remembered. A lone node without seeds listens for 6 s, or 0.7 s with one copy.
 
-**Left.** With no seeds and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
+**A mark outside the folder.** An independent model-run tester checked the argument below, and saw that it left out a founder whose `--token-file` lies elsewhere. The mark beside that file now lists the other voters, and they are the seeds of a founder that has none. It is written only once the node has joined, or the rolled-back state would erase it. The test runs real nodes, with the folder rolled back or emptied; both served at once without the fix. The cost: to found a new cluster at that address with that token file, the operator must start the old voters or delete the mark.
 
-An independent model-run tester checked that argument. It holds for the same disk, options and silence. A mark outside the folder would help a founder that has a `--token-file` elsewhere and no seeds; that was not built.
+**Left.** With no seeds, no mark and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
+
+That tester found the argument sound for the same disk, options and silence. A node writes nothing outside the paths that it is given, so with the default token file it has no place for a mark; and a snapshot of the whole machine would take any mark back with it.

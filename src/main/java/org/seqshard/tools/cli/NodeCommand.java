@@ -12,11 +12,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
-import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
@@ -108,15 +106,20 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     logThroughSlf4j();
-    NodeSetup setup = setup();
+    Addresses addresses = addresses();
+    Optional<FoundingMark> mark =
+        Optional.ofNullable(tokenFile)
+            .map(file -> new FoundingMark(file, addresses.name()))
+            .filter(found -> create || found.exists());
+    NodeSetup setup = setup(addresses, mark);
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
-    mark(setup.addresses())
-        .filter(mark -> create && Files.notExists(mark))
-        .ifPresent(mark -> markOnceInACluster(node, mark));
+    // A start that fails before it knows a cluster has founded nothing.
+    mark.ifPresent(own -> node.catalog().onChange(_ -> own.make()));
     HungDisk.watch(dir, node.disk(), node::hangUp);
     var _ = node.restartNeeded().thenRun(() -> Runtime.getRuntime().halt(ExitCode.FAILED));
     node.join();
+    mark.ifPresent(own -> node.catalog().onChange(own::note));
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());
     Thread.currentThread().join();
@@ -137,8 +140,7 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private NodeSetup setup() throws IOException {
-    Addresses addresses = addresses();
+  private NodeSetup setup(Addresses addresses, Optional<FoundingMark> mark) throws IOException {
     seeds.forEach(NodeCommand::checkSeed);
     Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
     if (!create && !Files.exists(secret)) {
@@ -150,44 +152,12 @@ final class NodeCommand implements Callable<Integer> {
     Optional<Founding> founding = Optional.empty();
     if (create) {
       String token = readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")));
-      founding = Optional.of(new Founding(settings.settings(), token, mayHaveFounded(addresses)));
+      boolean mayBeLeftOver = mark.filter(FoundingMark::mayHaveFounded).isPresent();
+      founding = Optional.of(new Founding(settings.settings(), token, mayBeLeftOver));
     }
+    List<String> toAsk = seeds.isEmpty() && mark.isPresent() ? mark.get().seeds() : seeds;
     return new NodeSetup(
-        dir, addresses, zone, cacheBytes(), readOrMake(secret), seeds, founding, recover);
-  }
-
-  /**
-   * An emptied folder cannot tell a first start from a leftover --create. A token file outside it
-   * outlasts it, as the flag does, so a mark beside that file can.
-   */
-  private Optional<Path> mark(Addresses addresses) {
-    return Optional.ofNullable(tokenFile)
-        .map(
-            file ->
-                Path.of(file + ".founded-" + addresses.name().replace(':', '-')).toAbsolutePath());
-  }
-
-  private boolean mayHaveFounded(Addresses addresses) {
-    return mark(addresses)
-        .filter(mark -> !Files.notExists(mark) || !Files.isWritable(mark.resolveSibling(".")))
-        .isPresent();
-  }
-
-  /** A start that fails before that has founded nothing. */
-  private static void markOnceInACluster(Node node, Path mark) {
-    var tried = new AtomicBoolean();
-    node.catalog()
-        .onChange(
-            _ -> {
-              try {
-                if (!tried.getAndSet(true)) {
-                  Disk.sync(Files.createFile(mark).resolveSibling("."));
-                }
-              } catch (IOException e) {
-                LoggerFactory.getLogger(Node.class)
-                    .warn("Take out --create, since it can leave no mark: {}", e.toString());
-              }
-            });
+        dir, addresses, zone, cacheBytes(), readOrMake(secret), toAsk, founding, recover);
   }
 
   /** Nodes that others reach on loopback share one machine, which gains nothing by more copies. */

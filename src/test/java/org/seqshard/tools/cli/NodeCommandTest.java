@@ -6,22 +6,105 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Lists;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.tools.cli.local.Ports;
 import picocli.CommandLine;
 
 class NodeCommandTest {
+  private static final String SERVES = "serves at";
+
+  private final List<Process> started = new ArrayList<>();
+
+  /** The empty hosts file takes the place of every name service. */
+  private Process start(Path folder, String... options) throws IOException {
+    var command =
+        Lists.newArrayList(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx256m",
+            "-Djdk.net.hosts.file=" + Files.writeString(folder.resolve("hosts"), ""),
+            "--class-path=" + System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "node");
+    command.addAll(List.of(options));
+    started.add(new ProcessBuilder(command).redirectErrorStream(true).start());
+    return started.getLast();
+  }
+
+  @AfterEach
+  void killAll() {
+    started.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  private static String firstLine(Process node, String pattern) {
+    return node.inputReader()
+        .lines()
+        .filter(Pattern.compile(pattern).asPredicate())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void founderWithoutSeedsWaitsForTheVotersOfItsMark(boolean emptied, @TempDir Path folder)
+      throws IOException {
+    int port = Ports.freeBlock(4);
+    Path dir = folder.resolve("founder");
+    Path copy = Files.createDirectory(folder.resolve("copy"));
+    String secret = "--secret-file=" + folder.resolve("secret");
+    String[] founder = {
+      "--create",
+      "--copies=1",
+      "--dir=" + dir,
+      "--port=" + port,
+      "--token-file=" + folder.resolve("token"),
+      secret
+    };
+    String[] other = {
+      "--join=127.0.0.1:" + (port + 1),
+      "--dir=" + folder.resolve("other"),
+      "--port=" + (port + 2),
+      secret
+    };
+    if (!emptied) {
+      firstLine(start(folder, founder), SERVES);
+      killAll();
+      FileUtils.copyDirectory(dir.toFile(), copy.toFile());
+    }
+    firstLine(start(folder, founder), SERVES);
+    firstLine(start(folder, other), SERVES);
+    File mark = folder.resolve("token.founded-127.0.0.1-" + (port + 1)).toFile();
+    var _ = Patience.await(Duration.ofSeconds(60), () -> mark.length() > 0);
+    killAll();
+    Disk.delete(dir);
+    Files.move(copy, dir);
+
+    Process again = start(folder, founder);
+    String said = firstLine(again, SERVES + "|WARN.*127.0.0.1:" + (port + 3));
+    assertFalse(said.contains(SERVES), said);
+    start(folder, other);
+    firstLine(again, SERVES);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--host=db_1", "--join=db_1:7401"})
   void nameThatNoUrlCanHoldIsRefusedBeforeAnythingIsMade(String option, @TempDir Path folder) {
@@ -36,22 +119,11 @@ class NodeCommandTest {
     assertFalse(Files.exists(dir));
   }
 
-  /** The empty hosts file takes the place of every name service. */
   @ParameterizedTest
   @ValueSource(strings = {"--host=db1", "--bind=db1"})
   void failedLookUpIsNoMistakeInTheOptions(String option, @TempDir Path folder)
       throws IOException, InterruptedException {
-    Process node =
-        new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djdk.net.hosts.file=" + Files.createFile(folder.resolve("hosts")),
-                "--class-path=" + System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "node",
-                "--dir=" + folder.resolve("node"),
-                option)
-            .redirectErrorStream(true)
-            .start();
+    Process node = start(folder, "--dir=" + folder.resolve("node"), option);
 
     String said = new String(node.getInputStream().readAllBytes(), UTF_8);
 

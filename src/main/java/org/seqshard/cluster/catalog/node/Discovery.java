@@ -220,7 +220,8 @@ final class Discovery implements Witnesses {
       reported = silent;
       LOG.warn(
           "This node may have founded a cluster before, so it founds none until {} say that they"
-              + " have none. Start them, or leave out --join.",
+              + " have none. Start them. If they are gone for good, leave out --join, and delete the"
+              + " mark beside --token-file.",
           silent);
     }
     return false;

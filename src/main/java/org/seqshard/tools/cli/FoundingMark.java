@@ -1,0 +1,72 @@
+package org.seqshard.tools.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.common.OwnerOnly;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Says that a node has founded a cluster, and lists the other voters, one a line. A folder that was
+ * emptied or rolled back cannot tell that. A token file outside it outlasts it, as the node's
+ * options do, so the mark lies beside that file.
+ */
+final class FoundingMark {
+  private static final Logger LOG = LoggerFactory.getLogger(FoundingMark.class);
+
+  private final Path file;
+  private final String node;
+  private @Nullable List<String> written;
+
+  FoundingMark(Path tokenFile, String node) {
+    this.file = Path.of(tokenFile + ".founded-" + node.replace(':', '-')).toAbsolutePath();
+    this.node = node;
+  }
+
+  boolean exists() {
+    return !Files.notExists(file);
+  }
+
+  /** A mark that cannot be written may be missing for that reason. */
+  boolean mayHaveFounded() {
+    return exists() || !Files.isWritable(file.resolveSibling("."));
+  }
+
+  /** The nodes to ask, for a founder that is told of none. */
+  List<String> seeds() throws IOException {
+    List<String> voters = exists() ? Files.readAllLines(file) : List.of();
+    if (!voters.isEmpty()) {
+      LOG.info(
+          "With no --join, this node asks {}. If they are gone for good, delete {}.", voters, file);
+    }
+    return voters;
+  }
+
+  /** Leaves a mark that is there as it is. */
+  synchronized void make() {
+    if (written == null && !exists()) {
+      write(List.of());
+    }
+  }
+
+  /** The state must not be one that only the folder has told of. */
+  synchronized void note(CatalogState state) {
+    List<String> others = state.voters().stream().filter(voter -> !voter.equals(node)).toList();
+    if (!others.equals(written)) {
+      write(others);
+    }
+  }
+
+  private void write(List<String> voters) {
+    written = voters;
+    try {
+      OwnerOnly.write(file, String.join("\n", voters));
+    } catch (IOException e) {
+      LOG.warn("Give --join in place of --create, which can leave no mark: {}", e.toString());
+    }
+  }
+}
