@@ -45,9 +45,24 @@ record Repairs(Holders holders, Tasks tasks) {
       if (!pressing || spares.isEmpty()) {
         throw e;
       }
-      // The best may be full too, so each try takes the next.
-      add(survey, range, spares.get(tasks.failuresInARow(range) % spares.size()));
+      // The best may be full too, but if it is the source that fails, all of them would.
+      int tries = Math.min(spares.size(), 1 + tasks.failuresInARow(range));
+      addToFirst(survey, range, spares.subList(0, tries));
     }
+  }
+
+  private void addToFirst(Survey survey, Range range, List<String> nodes) {
+    for (String node : nodes.subList(0, nodes.size() - 1)) {
+      try {
+        add(survey, range, node);
+        return;
+      } catch (SeqshardException e) {
+        if (e.code() != ErrorCode.UNAVAILABLE) {
+          throw e;
+        }
+      }
+    }
+    add(survey, range, nodes.getLast());
   }
 
   private void add(Survey survey, Range range, String node) {

@@ -258,6 +258,35 @@ class UpkeepTest {
   }
 
   @Test
+  void repairThatGoesRoundAFullNodeKeepsBothZones() {
+    try (var test = new SteppedCluster(folder, 6, LARGE)) {
+      Set<String> second = Set.of(test.node(3).name, test.node(4).name, test.node(5).name);
+      var zoned = test.state().toImage().toBuilder();
+      zoned.getNodesBuilderList().forEach(n -> n.setZone(second.contains(n.getName()) ? "b" : "a"));
+      test.cluster.catalog.replace(CatalogState.of(zoned.build()));
+      test.load();
+      test.settle();
+      test.node(3).kill();
+      test.cluster.beforeCall =
+          call -> {
+            if (call.caller() == test.node(4) && call.method().equals("ReadChunk")) {
+              throw new SeqshardException(ErrorCode.UNAVAILABLE, "No space left on device");
+            }
+          };
+
+      for (int tries = 0; tries < 20; tries++) {
+        test.exhaust(Upkeep::repair);
+        test.pass(Duration.ofSeconds(17));
+      }
+
+      for (Range range : test.state().ranges()) {
+        var live = range.getReplicasList().stream().filter(n -> !n.equals(test.node(3).name));
+        assertEquals(2, live.map(second::contains).distinct().count(), range.toString());
+      }
+    }
+  }
+
+  @Test
   void repairFindsTheFewNodesThatTakeFiles() {
     try (var test = new SteppedCluster(folder, 8, LARGE)) {
       test.load();
