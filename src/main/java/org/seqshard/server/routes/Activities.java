@@ -123,6 +123,7 @@ public final class Activities extends ActivityGrpc.ActivityImplBase {
   private ActivityReport reportNow() {
     var report =
         ActivityReport.newBuilder()
+            .setBoot(catalog.self().getBoot())
             .addAllTasks(tasks.get())
             .addAllProblems(problems.get())
             .setOldestIndex(servesLongRequest.getAsBoolean() ? 0 : catalog.oldestOwnIndex());

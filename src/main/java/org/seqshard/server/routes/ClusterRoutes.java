@@ -46,7 +46,11 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     var reports = activities.gather();
     CatalogState state = catalog.current();
     int neededCopies = Placement.of(state, catalog::downFor).neededCopies();
-    exchange.sendJson(ClusterStatus.of(state, reports, quorum, neededCopies));
+    exchange.sendJson(ClusterStatus.of(state, reports, this::isLost, quorum, neededCopies));
+  }
+
+  private boolean isLost(String node) {
+    return catalog.downFor(node).compareTo(Timing.LOST) >= 0;
   }
 
   private void callState(Exchange exchange) throws IOException {
@@ -96,7 +100,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
         state.nodes().values().stream()
             .filter(node -> !node.getDraining())
             .map(NodeRecord::getName)
-            .filter(node -> catalog.downFor(node).compareTo(Timing.LOST) < 0)
+            .filter(node -> !isLost(node))
             .toList();
     int copies = state.settings().getMinCopies();
     if (working.contains(leaving) && working.size() <= copies) {

@@ -57,11 +57,26 @@ public record ClusterStatus(
 
   public record Task(String node, String task) {}
 
-  /** A node is up if it has reported. */
+  /**
+   * A node is up if the run that the state lists has reported, and the voters have not lost it.
+   * Another run may have an empty folder.
+   */
   static ClusterStatus of(
-      CatalogState state, Map<String, ActivityReport> reports, boolean quorum, int neededCopies) {
-    List<Range> ranges =
-        state.ranges().stream().map(r -> describe(r, reports::containsKey)).toList();
+      CatalogState state,
+      Map<String, ActivityReport> reports,
+      Predicate<String> isLost,
+      boolean quorum,
+      int neededCopies) {
+    Map<String, ActivityReport> up = new HashMap<>(reports);
+    up.entrySet()
+        .removeIf(
+            report -> {
+              NodeRecord listed = state.nodes().get(report.getKey());
+              return listed == null
+                  || listed.getBoot() != report.getValue().getBoot()
+                  || (quorum && isLost.test(report.getKey()));
+            });
+    List<Range> ranges = state.ranges().stream().map(r -> describe(r, up::containsKey)).toList();
     Map<String, List<Range>> held = new HashMap<>();
     for (Range range : ranges) {
       range.replicas.forEach(node -> held.computeIfAbsent(node, _ -> new ArrayList<>()).add(range));
@@ -72,10 +87,7 @@ public record ClusterStatus(
             .map(
                 n ->
                     describe(
-                        n,
-                        state,
-                        reports.get(n.getName()),
-                        held.getOrDefault(n.getName(), List.of())))
+                        n, state, up.get(n.getName()), held.getOrDefault(n.getName(), List.of())))
             .toList();
     List<Task> tasks = new ArrayList<>();
     state
@@ -85,7 +97,7 @@ public record ClusterStatus(
         (node, report) -> report.getTasksList().forEach(t -> tasks.add(new Task(node, t))));
     List<SampleRecord> samples = state.dataset().samples();
     int copies = state.settings().getMinCopies();
-    List<String> problems = problems(nodes, ranges, copies, quorum);
+    List<String> problems = problems(nodes, reports::containsKey, ranges, copies, quorum);
     long lacking =
         ranges.stream()
             .filter(r -> r.available >= copies && r.replicas.size() < neededCopies)
@@ -141,7 +153,7 @@ public record ClusterStatus(
   }
 
   private static List<String> problems(
-      List<Node> nodes, List<Range> ranges, int copies, boolean quorum) {
+      List<Node> nodes, Predicate<String> answers, List<Range> ranges, int copies, boolean quorum) {
     List<String> problems = new ArrayList<>();
     if (!quorum) {
       problems.add(
@@ -149,7 +161,12 @@ public record ClusterStatus(
     }
     nodes.stream()
         .filter(node -> !node.up && (node.ranges > 0 || node.voter))
-        .forEach(node -> problems.add("Node " + node.name + " does not answer."));
+        .map(
+            node ->
+                answers.test(node.name)
+                    ? "Node " + node.name + " answers, but is starting or cannot reach the voters."
+                    : "Node " + node.name + " does not answer.")
+        .forEach(problems::add);
     long unavailable = ranges.stream().filter(range -> range.available == 0).count();
     long thin = ranges.stream().filter(range -> range.available < copies).count() - unavailable;
     if (unavailable > 0) {

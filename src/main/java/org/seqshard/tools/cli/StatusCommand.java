@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.Json;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.server.routes.ClusterStatus;
@@ -34,25 +37,32 @@ final class StatusCommand implements Callable<Integer> {
 
   @Mixin private final Connection connection = new Connection();
 
+  /** What is printed is what decides the exit code. */
+  private @Nullable ClusterStatus seen;
+
   @Override
   public Integer call() throws IOException {
     try (Client client = connection.open()) {
-      boolean whole =
-          waitSeconds < 0 || Patience.await(Duration.ofSeconds(waitSeconds), () -> isWhole(client));
+      if (waitSeconds < 0
+          || !Patience.await(Duration.ofSeconds(waitSeconds), () -> isWhole(client))) {
+        seen = client.send(STATUS).json(ClusterStatus.class);
+      }
+      ClusterStatus status = Objects.requireNonNull(seen);
       if (json) {
-        client.send(STATUS).copyTo(Terminal.results());
+        Terminal.results().write(Json.write(status));
         System.out.println();
       } else {
-        print(client.send(STATUS).json(ClusterStatus.class));
+        print(status);
       }
-      return whole ? ExitCode.OK : ExitCode.UNAVAILABLE;
+      return waitSeconds < 0 || status.problems().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE;
     }
   }
 
   /** A node that is starting keeps its port shut. */
-  private static boolean isWhole(Client client) {
+  private boolean isWhole(Client client) {
     try {
-      return client.send(STATUS).json(ClusterStatus.class).problems().isEmpty();
+      seen = client.send(STATUS).json(ClusterStatus.class);
+      return seen.problems().isEmpty();
     } catch (SeqshardException e) {
       if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.FORBIDDEN) {
         throw e;

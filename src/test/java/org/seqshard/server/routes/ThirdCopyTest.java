@@ -37,10 +37,12 @@ class ThirdCopyTest {
       assertEquals(
           List.of("Range " + range.getId() + " has 2 of 3 copies."), check.run().problems());
       CatalogState state = cluster.catalog.state();
-      var reports = Maps.transformValues(state.nodes(), _ -> ActivityReport.getDefaultInstance());
+      var reports =
+          Maps.transformValues(
+              state.nodes(), node -> ActivityReport.newBuilder().setBoot(node.getBoot()).build());
       assertEquals(
           List.of("Ranges that have yet to get all 3 copies: 1."),
-          ClusterStatus.of(state, reports, true, 3).problems());
+          ClusterStatus.of(state, reports, _ -> false, true, 3).problems());
     }
   }
 }

@@ -209,14 +209,19 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
 
   /** In a line each, of which this node is the subject. */
   public List<String> problems() {
-    return voter.isFailing()
-        ? List.of("cannot vote, since it cannot write the catalog's log. That needs 16 MB free.")
-        : List.of();
+    if (voter.isFailing()) {
+      return List.of(
+          "cannot vote, since it cannot write the catalog's log. That needs 16 MB free.");
+    }
+    return joined && awaitsItsVote() ? List.of("has yet to get its vote back.") : List.of();
   }
 
   private boolean canBearAFault(long joinedIndex) {
-    return watch.hearing().settledIndex() >= joinedIndex
-        && (votes() || !current().voters().contains(record.getName()));
+    return watch.hearing().settledIndex() >= joinedIndex && !awaitsItsVote();
+  }
+
+  private boolean awaitsItsVote() {
+    return !votes() && current().voters().contains(record.getName());
   }
 
   private void await(String what, BooleanSupplier step) {
