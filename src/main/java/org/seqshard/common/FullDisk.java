@@ -11,6 +11,7 @@ public final class FullDisk {
       Pattern.compile("No space left on device[^.]*|Dis[kc] quota exceeded");
 
   private static final String REFUSED = "full_disk";
+  private static final String OWN = "own_disk";
 
   private FullDisk() {}
 
@@ -21,13 +22,31 @@ public final class FullDisk {
 
   /** Ends a change that does not fit. Neither a node nor a client tries it again. */
   public static SeqshardException refusal(Throwable failure) {
-    var words = WORDS.matcher(String.valueOf(failure.getMessage()));
     return new SeqshardException(
         ErrorCode.UNAVAILABLE,
         "The nodes' disks have too little room for this%s. Free some, or add nodes."
-            .formatted(words.find() ? " (" + words.group() + ")" : ""),
+            .formatted(inBrackets(failure)),
         Map.of(REFUSED, true),
         failure);
+  }
+
+  /** Ends a change that has to pass through this node's disk. Another node may take it. */
+  public static SeqshardException ownRefusal(Throwable failure) {
+    return new SeqshardException(
+        ErrorCode.UNAVAILABLE,
+        "The node's disk has too little room for this%s. Free some, or use another node."
+            .formatted(inBrackets(failure)),
+        Map.of(REFUSED, true, OWN, true),
+        failure);
+  }
+
+  private static String inBrackets(Throwable failure) {
+    var words = WORDS.matcher(String.valueOf(failure.getMessage()));
+    return words.find() ? " (" + words.group() + ")" : "";
+  }
+
+  public static boolean isOwnRefusal(SeqshardException failure) {
+    return failure.details().containsKey(OWN);
   }
 
   public static boolean isRefusal(SeqshardException failure) {

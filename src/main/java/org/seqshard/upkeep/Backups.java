@@ -150,8 +150,7 @@ public record Backups(Catalog catalog, FileStore store, FileCopy copy, BuildTurn
           try {
             received.add(receive(in, range, turn.id()));
           } catch (UncheckedIOException e) {
-            // If this node has had no room from the start, the client may as well try another.
-            throw FullDisk.caused(e) && !received.isEmpty() ? FullDisk.refusal(e) : e;
+            throw FullDisk.caused(e) ? FullDisk.ownRefusal(e) : e;
           }
         }
       }

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.FullDisk;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
@@ -70,14 +72,8 @@ class FullDisksTest {
 
   @Test
   void restoreThatFillsItsNodesDiskIsRefusedWithTheCause() throws IOException {
-    Path backup = folder.resolve("backup");
-    try (var old = new TestCluster(folder.resolve("old"), 1);
-        var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
-      old.load(COHORT.samples(0, 1));
-      assertEquals(
-          0,
-          Main.run("backup", backup.toString(), "--url=" + old.url(0), "--token=" + old.token()));
-      byte[] stream = new BackupFolder(backup).stream().read();
+    byte[] stream = new BackupFolder(backUp()).stream().read();
+    try (var fresh = new TestCluster(folder.resolve("fresh"), 1)) {
       int files =
           BackupStream.readManifest(new ByteArrayInputStream(stream)).getRangesList().stream()
               .mapToInt(range -> range.getFilesCount())
@@ -93,6 +89,56 @@ class FullDisksTest {
       assertTrue(FullDisk.isRefusal(refusal), refusal.getMessage());
       assertEquals(0, fresh.status().version());
     }
+  }
+
+  /** The node takes so many files before it is full. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void restoreTurnsToAnotherNodeIfTheOneThatItWasGivenIsFull(int files) throws IOException {
+    Path backup = backUp();
+    try (var fresh = new TestCluster(folder.resolve("fresh"), 3)) {
+      var taken = new AtomicInteger();
+      fresh.node(0).store().keepFree(() -> taken.incrementAndGet() > files ? Long.MAX_VALUE : 0);
+
+      assertEquals(0, run("restore", backup, fresh));
+
+      assertTrue(taken.get() > files);
+      String sql = "SELECT * FROM matches WHERE motif = 'ACGTAC'";
+      assertEquals(TestCluster.reference(COHORT.samples(0, 1), sql), fresh.query(sql));
+    }
+  }
+
+  @Test
+  void restoreIsSentOnlyOnceToEachFullNode() throws IOException {
+    byte[] stream = new BackupFolder(backUp()).stream().read();
+    try (var fresh = new TestCluster(folder.resolve("fresh"), 2)) {
+      var taken = new AtomicInteger();
+      for (int node = 0; node < 2; node++) {
+        fresh.node(node).store().keepFree(() -> Long.MAX_VALUE - taken.incrementAndGet());
+      }
+      var restore = new Call("POST", "/v1/restore", BodyPublishers.ofByteArray(stream));
+
+      var refusal =
+          assertThrows(
+              SeqshardException.class, () -> fresh.client().administer(restore, Object.class));
+
+      assertTrue(FullDisk.isRefusal(refusal), refusal.getMessage());
+      assertEquals(2, taken.get());
+    }
+  }
+
+  private Path backUp() throws IOException {
+    Path backup = folder.resolve("backup");
+    try (var old = new TestCluster(folder.resolve("old"), 1)) {
+      old.load(COHORT.samples(0, 1));
+      assertEquals(0, run("backup", backup, old));
+    }
+    return backup;
+  }
+
+  private static int run(String command, Path backup, TestCluster cluster) {
+    return Main.run(
+        command, backup.toString(), "--url=" + cluster.url(0), "--token=" + cluster.token());
   }
 
   @Test

@@ -2,10 +2,13 @@ package org.seqshard.tools.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Outcome;
 import org.seqshard.common.api.Versions;
@@ -16,6 +19,9 @@ import org.seqshard.common.api.Versions;
  * when a node says that the id is void does the next try get new ones.
  */
 final class ChangeTries {
+  /** Each is sent the whole change, which may be a backup. */
+  private static final int MOST_FULL_NODES = 4;
+
   private final Transport transport;
   private final List<URI> nodes;
   private final Retries retries;
@@ -35,10 +41,25 @@ final class ChangeTries {
   /** After any failure but OUTCOME_UNKNOWN, nothing was changed and nothing will be. */
   <T> T run(int firstNode, Class<T> reply) {
     int unreached = 0;
+    int full = 0;
+    SeqshardException noRoom = null;
+    // Those that have had no room, or could not be reached since one had none.
+    Set<URI> passed = new HashSet<>();
     for (int tried = 0; ; tried++) {
+      if (noRoom != null && (passed.containsAll(nodes) || full == MOST_FULL_NODES)) {
+        throw ending(noRoom);
+      }
+      URI node = nodes.get(Math.floorMod(firstNode + tried, nodes.size()));
+      if (passed.contains(node)) {
+        continue;
+      }
       try {
-        return tryAt(nodes.get(Math.floorMod(firstNode + tried, nodes.size())), tried, reply);
+        return tryAt(node, tried, reply);
       } catch (Transport.NotSent e) {
+        if (noRoom != null) {
+          passed.add(node);
+          continue;
+        }
         if (++unreached == tried + 1 && unreached == nodes.size() && !change.isPartOfLoad()) {
           throw e;
         }
@@ -46,7 +67,13 @@ final class ChangeTries {
           pauseOrThrow(e);
         }
       } catch (SeqshardException e) {
-        pauseOrThrow(e);
+        if (FullDisk.isOwnRefusal(e)) {
+          noRoom = e;
+          full++;
+          passed.add(node);
+        } else {
+          pauseOrThrow(e);
+        }
       }
     }
   }
@@ -81,14 +108,18 @@ final class ChangeTries {
     try {
       retries.pauseOrThrow(failure);
     } catch (SeqshardException last) {
-      throw !inDoubt
-          ? last
-          : new SeqshardException(
-              ErrorCode.OUTCOME_UNKNOWN,
-              "The outcome is unknown: the change was made whole or not at all. Running the same"
-                  + " command again settles it. The last failure was: "
-                  + last.getMessage(),
-              last);
+      throw ending(last);
     }
+  }
+
+  private SeqshardException ending(SeqshardException last) {
+    return !inDoubt
+        ? last
+        : new SeqshardException(
+            ErrorCode.OUTCOME_UNKNOWN,
+            "The outcome is unknown: the change was made whole or not at all. Running the same"
+                + " command again settles it. The last failure was: "
+                + last.getMessage(),
+            last);
   }
 }
