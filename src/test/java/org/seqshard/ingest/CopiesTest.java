@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Outcome;
@@ -35,6 +36,7 @@ import org.seqshard.wire.Command;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.Range;
 import org.seqshard.wire.RangeKind;
+import org.seqshard.wire.Settings;
 
 /** What a build has assumed must still hold when it commits. */
 class CopiesTest {
@@ -157,6 +159,28 @@ class CopiesTest {
 
       assertEquals(ErrorCode.UPLOAD_LOST, failure.code());
       assertEquals(2, fresh.load(COHORT.samples(1, 2)).version());
+    }
+  }
+
+  /** No command can do that beside a build, so the state is swapped. */
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "0, 64"})
+  void commitIsRefusedIfTheSettingsHaveChangedSinceItsBuildLooked(int halo, int binRadius) {
+    try (var cluster = new LoadCluster(folder, 2)) {
+      var other = Settings.newBuilder().setHalo(halo).setBinRadius(binRadius).build();
+      cluster.catalog.beforeSubmit =
+          command -> {
+            if (command.hasCommitVersion()) {
+              var image = cluster.catalog.state().toImage().toBuilder();
+              image.getHeadBuilder().mergeSettings(other);
+              cluster.catalog.replace(CatalogState.of(image.build()));
+            }
+          };
+
+      var failure = assertThrows(SeqshardException.class, () -> cluster.load(COHORT.samples(0, 1)));
+
+      assertEquals(ErrorCode.UPLOAD_LOST, failure.code());
+      assertEquals(0, cluster.catalog.state().version());
     }
   }
 

@@ -111,6 +111,11 @@ final class Builds {
         "The change builds on version %d, but the newest is %d.",
         commit.getParentVersion(),
         draft.head.getVersion());
+    if (commit.hasCutBy() && draft.follows(Rules.FORMAT_3)) {
+      require(
+          commit.getCutBy().equals(draft.head.getSettings()),
+          "The change was built with other settings than the cluster has now.");
+    }
     if (commit.getPurge()) {
       purge(draft, command);
     }

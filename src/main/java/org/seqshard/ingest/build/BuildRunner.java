@@ -51,7 +51,7 @@ public final class BuildRunner {
       var build = new Build(world, turn.work(), task.getRebuild(), recalled);
       CommitVersion files = new BuildSteps(build, parent).run(task);
       LOG.info("Build {} of {}", turn.id(), progress.summary());
-      return files;
+      return files.toBuilder().setCutBy(parent.settings()).build();
     } finally {
       running = null;
     }
