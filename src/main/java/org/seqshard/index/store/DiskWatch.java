@@ -6,11 +6,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.OwnerOnly;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskWatch {
   private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
-
-  /** With less free, a file system that copies on write may refuse even to overwrite a byte. */
-  private static final long FULL_BYTES = 16 << 20;
 
   private final BooleanSupplier probe;
   private final int mostTicks;
@@ -45,14 +42,15 @@ public final class DiskWatch {
   }
 
   /** In place and without metadata, so that it does not wait for other files' unwritten data. */
-  private static boolean works(Path file) {
+  static boolean works(Path file) {
     try (var channel = FileChannel.open(file, CREATE, WRITE)) {
       channel.write(ByteBuffer.wrap(new byte[] {'\n'}));
       channel.force(false);
       return true;
     } catch (IOException e) {
       LOG.debug("The disk answered a probe with an error", e);
-      return lacksDescriptors() || isFull(file);
+      // A full file system that copies on write may refuse even to overwrite a byte.
+      return FullDisk.caused(e) || lacksDescriptors();
     }
   }
 
@@ -61,15 +59,6 @@ public final class DiskWatch {
       return false;
     } catch (IOException _) {
       return true;
-    }
-  }
-
-  private static boolean isFull(Path file) {
-    try {
-      var disk = Files.getFileStore(file.resolveSibling("."));
-      return !disk.isReadOnly() && disk.getUsableSpace() < FULL_BYTES;
-    } catch (IOException _) {
-      return false;
     }
   }
 

@@ -1,9 +1,12 @@
 package org.seqshard.index.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
@@ -39,6 +42,24 @@ class DiskWatchTest {
     var watch = DiskWatch.of(Path.of("src"), 30);
 
     assertTrue(Patience.await(Duration.ofSeconds(20), () -> !watch.tick(false)));
+  }
+
+  /** Its file system has no room, and a write at its start gives an I/O error. */
+  @Test
+  void diskThatIsFullAndFailsCountsAsDead() {
+    Path failing = Path.of("/proc/self/mem");
+    assumeTrue(Files.exists(failing));
+
+    assertFalse(DiskWatch.works(failing));
+  }
+
+  /** As past a quota, where the file system as a whole has room. */
+  @Test
+  void diskThatOnlyRefusesForLackOfRoomIsAlive() {
+    Path full = Path.of("/dev/full");
+    assumeTrue(Files.exists(full));
+
+    assertTrue(DiskWatch.works(full));
   }
 
   @Test
