@@ -66,15 +66,9 @@ public record BuildSteps(Build build, CatalogState parent) {
     List<Made> made = build.run("bins", binRanges, Stage.newBuilder().setBins(bins).build());
     List<Section> chosen =
         Sections.choose(existing.keySet(), coverage(made), sampleBases(task), parent.settings());
-    // Turning deep can double the index, so with little room that is left to the next load.
-    boolean turnsDeep =
-        Sections.areDeep(chosen) && !Sections.areDeep(Ranges.bySection(parent.ranges()).keySet());
-    List<Section> sections =
-        task.getOneSection() || (task.getSaveRoom() && turnsDeep)
-            ? Sections.of(Sections.NO_TRACK, false)
-            : chosen;
+    List<Section> sections = task.getOneSection() ? Sections.of(Sections.NO_TRACK, false) : chosen;
     if (task.getSaveRoom()) {
-      sortInPasses(binRanges, sections);
+      sortInPasses(binRanges, withoutGrowth(sections));
       return build.finish(Set.of());
     }
     List<Section> fresh = sections.stream().filter(one -> !existing.containsKey(one)).toList();
@@ -100,6 +94,20 @@ public record BuildSteps(Build build, CatalogState parent) {
     }
     var _ = build.run("suffixes", suffixRanges, sortStage(runs, made));
     return build.finish(dropped);
+  }
+
+  /**
+   * Turning deep can double the index, and a track's sections add half. The next load does that.
+   */
+  private List<Section> withoutGrowth(List<Section> chosen) {
+    Set<Section> before = Ranges.bySection(parent.ranges()).keySet();
+    if (Sections.areDeep(chosen) && !Sections.areDeep(before)) {
+      return Sections.of(Sections.NO_TRACK, false);
+    }
+    List<String> tracks = before.stream().map(Section::getTrack).toList();
+    return chosen.stream()
+        .filter(one -> one.getTrack().equals(Sections.NO_TRACK) || tracks.contains(one.getTrack()))
+        .toList();
   }
 
   /**
@@ -144,9 +152,7 @@ public record BuildSteps(Build build, CatalogState parent) {
     return runs.stream().mapToLong(SectionRun::getEntries).sum();
   }
 
-  /**
-   * A restore brings other settings. It needs the build too, so none can come before the commit.
-   */
+  /** A restore brings other settings. The commit checks that the parent's still hold. */
   private void requireCutBySettings(BinTask task) {
     Settings settings = parent.settings();
     List<Upload> outdated =

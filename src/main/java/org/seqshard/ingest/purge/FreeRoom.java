@@ -44,12 +44,27 @@ public record FreeRoom(NodeCalls calls, FileStore store) {
     }
   }
 
+  /** Goes by the nodes that answer. */
   boolean isShort(CatalogState state) {
-    List<Disk> disks =
-        InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> ask(node, state))
-            .stream()
-            .flatMap(Optional::stream)
-            .toList();
+    return isAnyShort(askAll(state));
+  }
+
+  /** A replica that is silent now may be back in time for its share. */
+  boolean mayBeShort(CatalogState state) {
+    List<Disk> disks = askAll(state);
+    long held = disks.stream().mapToLong(Disk::heldBytes).sum();
+    long all = state.ranges().stream().mapToLong(r -> Ranges.bytes(r) * r.getReplicasCount()).sum();
+    return held < all || isAnyShort(disks);
+  }
+
+  private List<Disk> askAll(CatalogState state) {
+    return InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> ask(node, state))
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static boolean isAnyShort(List<Disk> disks) {
     return Multimaps.index(disks, disk -> disk.room.getDisk()).asMap().values().stream()
         .anyMatch(FreeRoom::isShort);
   }
@@ -74,7 +89,6 @@ public record FreeRoom(NodeCalls calls, FileStore store) {
                       .reportRoom(DiskRequest.getDefaultInstance()));
       return Optional.of(new Disk(room, held));
     } catch (SeqshardException _) {
-      // The build goes round it too.
       return Optional.empty();
     }
   }

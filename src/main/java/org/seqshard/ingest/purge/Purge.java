@@ -113,7 +113,7 @@ public record Purge(
 
     /** Asked once: a later try would count the files of an earlier one against the room. */
     private final Supplier<Boolean> savesRoom =
-        Suppliers.memoize(() -> room.isShort(catalog.current()));
+        Suppliers.memoize(() -> room.mayBeShort(catalog.current()));
 
     Erasure(OpenChange open, boolean endPins, Optional<Long> spareAfter) {
       this.open = open;

@@ -50,6 +50,7 @@ import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.wire.BackupManifest;
 import org.seqshard.wire.Command;
+import org.seqshard.wire.CommitVersion;
 import org.seqshard.wire.FileRef;
 import org.seqshard.wire.PinVersion;
 import org.seqshard.wire.Range;
@@ -120,14 +121,22 @@ class PurgeTest {
     assertTrue(Patience.await(Duration.ofSeconds(20), () -> !mapsDeletedFiles()));
   }
 
-  @Test
-  void purgeTakesLittleMoreRoomThanTheIndexThatItMakes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void purgeThatMayBeShortOfRoomTakesLittleMoreThanTheIndexThatItMakes(boolean untold) {
     cluster.load(List.of(new Cohort(CohortSpec.related(4, 300_000)).sample(5)));
     long before = bytesOfFiles();
     // Of the one disk that the nodes share.
-    cluster.freeBytes = before * 13 / 10;
+    cluster.freeBytes = untold ? Long.MAX_VALUE : before * 13 / 10;
+    String silent = cluster.nodes.getLast().name;
     var most = new LongAccumulator(Math::max, 0);
-    cluster.beforeCall = _ -> most.accumulate(bytesOfFiles());
+    cluster.beforeCall =
+        call -> {
+          most.accumulate(bytesOfFiles());
+          if (untold && call.method().equals("ReportRoom") && call.node().equals(silent)) {
+            throw new SeqshardException(ErrorCode.UNAVAILABLE, "No answer.");
+          }
+        };
 
     purge(false);
 
@@ -177,6 +186,32 @@ class PurgeTest {
       tight.assertHoldsExactly(COHORT.samples(0, 6));
       tight.load(COHORT.samples(6, 7));
       assertTrue(Sections.areDeep(Ranges.bySection(tight.catalog.state().ranges()).keySet()));
+      tight.assertHoldsExactly(COHORT.samples(0, 7));
+    }
+  }
+
+  @Test
+  void purgeThatSavesRoomLeavesNewSectionsOfTracksToTheNextLoad(@TempDir Path folder) {
+    var settings = LoadCluster.SETTINGS.toBuilder().setRangeBytes(1 << 20).setDeepAt(1);
+    try (var tight = new LoadCluster(folder.resolve("tight"), 3, settings.build())) {
+      tight.load(COHORT.samples(0, 7));
+      Supplier<List<Section>> ofTracks =
+          () ->
+              Ranges.bySection(tight.catalog.state().ranges()).keySet().stream()
+                  .filter(section -> !section.getTrack().isEmpty())
+                  .toList();
+      var drop = CommitVersion.newBuilder().addAllDroppedSections(ofTracks.get());
+      drop.setParentVersion(1);
+      tight.catalog.submit(Command.newBuilder().setCommitVersion(drop)).orThrow();
+      tight.commit(new Change(null, false, List.of(Cohort.name(6))));
+      tight.freeBytes = 0;
+
+      tight.nodes.getFirst().purge(false, Optional.empty());
+
+      assertEquals(List.of(), ofTracks.get());
+      tight.assertHoldsExactly(COHORT.samples(0, 6));
+      tight.load(COHORT.samples(6, 7));
+      assertFalse(ofTracks.get().isEmpty());
       tight.assertHoldsExactly(COHORT.samples(0, 7));
     }
   }
