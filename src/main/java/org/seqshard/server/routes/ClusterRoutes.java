@@ -17,6 +17,7 @@ import org.seqshard.common.api.CallState;
 import org.seqshard.server.http.Access;
 import org.seqshard.server.http.Exchange;
 import org.seqshard.server.http.Route;
+import org.seqshard.wire.BuildRecord;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.NodeRecord;
@@ -136,7 +137,11 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
     if (left || !catalog.isUp(node)) {
       return new Drain(node, empty, state.index(), state.index());
     }
-    long oldest = catalog.oldestIndexInUse();
+    // A build holds no state while it pauses between its tries.
+    long oldest =
+        Math.min(
+            catalog.oldestIndexInUse(),
+            state.build().filter(this::goesOn).map(BuildRecord::getWork).orElse(Long.MAX_VALUE));
     // A build may also have left its work on the node.
     boolean othersCanDoWithout = keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild();
     if (empty) {
@@ -144,6 +149,10 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
       oldest = othersCanDoWithout ? own : Math.min(own, oldest);
     }
     return new Drain(node, empty, state.index(), oldest);
+  }
+
+  private boolean goesOn(BuildRecord build) {
+    return build.hasBuilder() && catalog.isUp(build.getBuilder().getNode());
   }
 
   private static Optional<String> find(String nameOrUrl, Map<String, NodeRecord> nodes) {

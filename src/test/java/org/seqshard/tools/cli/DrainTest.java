@@ -7,10 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -18,9 +21,11 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
+import org.seqshard.common.api.GenomeReceipt;
 import org.seqshard.server.TestCluster;
 import org.seqshard.server.routes.ClusterRoutes.Drain;
 import org.seqshard.tools.client.Call;
+import org.seqshard.tools.client.Client;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 
@@ -66,6 +71,32 @@ class DrainTest {
         assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 3));
       }
 
+      assertEquals(ExitCode.OK, drain(cluster, 60));
+    }
+  }
+
+  @Test
+  void drainWaitsForALoadThatPausesBetweenItsTries() throws IOException {
+    try (var cluster = new TestCluster(folder, 3);
+        var client = new Client(List.of(cluster.url(0)), cluster.token())) {
+      var genome = new Call("POST", "/v1/uploads/genome", BodyPublishers.ofString(">c\nACGT\n"));
+      String upload = client.send(genome).json(GenomeReceipt.class).upload();
+      var change =
+          new Change(List.of(new Change.Sample("a", upload, null, null, null)), false, null);
+      var kept = new AtomicLong(Long.MAX_VALUE);
+      for (int node = 0; node < 3; node++) {
+        cluster.node(node).store().keepFree(kept::get);
+      }
+      var load =
+          CompletableFuture.supplyAsync(() -> client.commit(change), Thread::startVirtualThread);
+      cluster.await(_ -> cluster.node(0).catalog().current().build().isPresent());
+      assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 0));
+      cluster.await(status -> status.nodes().stream().anyMatch(node -> !node.voter()));
+
+      assertEquals(ExitCode.UNAVAILABLE, drain(cluster, 4));
+
+      kept.set(0);
+      assertEquals(1, load.join().version());
       assertEquals(ExitCode.OK, drain(cluster, 60));
     }
   }
