@@ -14,13 +14,16 @@ import org.seqshard.common.SeqshardException;
 public final class FolderLock implements Closeable {
   private final FileChannel file;
 
-  /** Makes the folder if it is missing. Waits a while, as a killed holder takes time to go. */
+  /**
+   * Makes the folder if it is missing. Waits a while, as a killed holder takes time to go. One that
+   * waits for a disk can take any time, so the failure is one that may pass.
+   */
   public FolderLock(Path folder, Duration patience) throws IOException {
     file = OwnerOnly.open(OwnerOnly.ownFolder(folder).resolve("lock"));
     if (!Patience.await(patience, () -> file.tryLock() != null)) {
       file.close();
       throw new SeqshardException(
-          ErrorCode.CONFLICT, "Another seqshard process is using " + folder + ".");
+          ErrorCode.UNAVAILABLE, "Another seqshard process is using " + folder + ".");
     }
   }
 
