@@ -173,7 +173,8 @@ public record BackupFolder(Path folder) {
      */
     public Received receive(InputStream in) throws IOException {
       BackupManifest manifest = BackupStream.readManifest(in);
-      if (holdsBackup()) {
+      // A look-up that fails is no proof that there is none.
+      if (!Files.notExists(labelPath())) {
         requireSuccessor(manifest);
       }
       Set<String> kept = new HashSet<>();
