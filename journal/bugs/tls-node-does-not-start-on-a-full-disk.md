@@ -10,4 +10,4 @@ Suspected by a model-run reviewer, and then shown on one real node: restarted on
 
 **Fix.** It is written only if the file holds no certificate that this cluster's key has signed. Comparing the text was the first idea, and would never match: the signature differs at each start. The same trial passed afterwards.
 
-**Also tried.** A lone voter restarted with 8 MB free did not serve until it had room, and then did so by itself with nothing lost. A start begins a new Raft log, and a voter declines its seat below 16 MB. That was left as it is: the promise is to recover once a fault has ended.
+**Also tried.** A lone voter restarted with 8 MB free did not serve until it had room, and then did so by itself with nothing lost. That has [its own entry](lone-voter-on-a-full-disk.md).

@@ -199,8 +199,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
    * Nothing could then delete a file, since that needs the catalog.
    */
   public long roomToRestart() {
-    // A snapshot and the saved state are written beside those that they replace.
-    return Seat.LEAST_FREE_BYTES + 2L * (Seat.SEGMENT_BYTES + folder.stateBytes());
+    return Seat.LEAST_FREE_BYTES + folder.bytesForASeat();
   }
 
   boolean votes() {
@@ -252,6 +251,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
       // Made here while the version is not yet shown, so that no query waits for it.
       var _ = state.dataset();
       folder.keep(state);
+      if (voter.isFailing()) {
+        folder.releaseSpare();
+      } else if (votes() && !state.awaitsMigration()) {
+        folder.keepSpare(roomToRestart());
+      }
       if (watch.hearing().takeLost()) {
         discovery.askAround();
         discovery.announce(state);

@@ -8,9 +8,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
 import org.seqshard.cluster.catalog.raft.CheckedFile;
+import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
@@ -26,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * identity  a random number, as an Int64Value in a CheckedFile
  * state     the last state known, as a CatalogImage in a CheckedFile; it may lag
  * seats/    a voter's Raft logs
+ * spare     random bytes, whose room a voter takes once its disk is full
  * </pre>
  */
 final class NodeFolder {
@@ -102,8 +105,39 @@ final class NodeFolder {
     return Optional.empty();
   }
 
-  long stateBytes() {
-    return folder.resolve("state").toFile().length();
+  /** The room that a new seat takes. A snapshot and the saved state are written beside the old. */
+  long bytesForASeat() {
+    return 2L * (Seat.SEGMENT_BYTES + folder.resolve("state").toFile().length());
+  }
+
+  /** Holds that room against other programs, but only out of what lies beyond the kept bytes. */
+  void keepSpare(long keptBytes) {
+    long missing = bytesForASeat() - spare().toFile().length();
+    if (missing <= 0 || folder.toFile().getUsableSpace() < keptBytes + missing) {
+      return;
+    }
+    // Random, since a file system may compress.
+    byte[] block = new byte[1 << 16];
+    try (var out = OwnerOnly.append(spare())) {
+      for (; missing > 0; missing -= block.length) {
+        ThreadLocalRandom.current().nextBytes(block);
+        out.write(block);
+      }
+    } catch (IOException e) {
+      LOG.debug("The spare room is taken at a later try", e);
+    }
+  }
+
+  void releaseSpare() {
+    try {
+      Files.deleteIfExists(spare());
+    } catch (IOException e) {
+      LOG.debug("The spare room is released at a later try", e);
+    }
+  }
+
+  private Path spare() {
+    return folder.resolve("spare");
   }
 
   /** The version of the state that this run last saved. Any thread may ask. */
