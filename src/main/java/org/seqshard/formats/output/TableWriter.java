@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.regex.Pattern;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.ColumnType;
 import org.seqshard.common.columns.Heading;
@@ -18,19 +18,26 @@ import org.seqshard.common.columns.RowBatch;
 final class TableWriter implements BatchWriter {
   private static final int MEASURED_ROWS = 1000;
   private static final int WIDEST_PADDING = 60;
-  private static final Pattern CONTROL = Pattern.compile("\\p{Cc}");
+
+  /** No budget knows of the rows that wait to be measured, or of a line on its way out. */
+  private static final int MEASURED_BYTES = 1 << 20;
+
+  private static final int PIECE_CHARS = 1 << 14;
+  private static final int ESCAPE_CHARS = 4;
 
   private final List<Heading> headings;
   private final TextBuffer out;
   private final int[] widths;
   private final List<List<String>> waiting = new ArrayList<>();
+  private final StringBuilder piece = new StringBuilder();
+  private long waitingBytes;
   private boolean started;
 
   TableWriter(List<Heading> headings, OutputStream stream) {
     this.headings = headings;
     this.out = new TextBuffer(stream);
     this.widths = new int[headings.size()];
-    waiting.add(headings.stream().map(heading -> printable(heading.name())).toList());
+    waiting.add(headings.stream().map(Heading::name).toList());
   }
 
   @Override
@@ -38,27 +45,30 @@ final class TableWriter implements BatchWriter {
     for (int row = 0; row < batch.rows(); row++) {
       List<String> cells = new ArrayList<>();
       for (Column column : batch.columns()) {
-        cells.add(printable(CellText.of(column.get(row))));
+        cells.add(CellText.of(column.get(row)));
+        waitingBytes += started ? 0 : WorkMemory.bytesOf(cells.getLast());
       }
       waiting.add(cells);
+      if (started || waitingBytes > MEASURED_BYTES) {
+        printWaiting();
+      }
     }
-    if (started || waiting.size() > MEASURED_ROWS) {
+    if (waiting.size() > MEASURED_ROWS) {
       printWaiting();
     }
   }
 
-  /** A name in a user's file must not move the cursor or retitle the window. */
-  private static String printable(String text) {
-    return CONTROL
-        .matcher(text)
-        .replaceAll(found -> "\\\\x%02x".formatted((int) found.group().charAt(0)));
+  /** As printed, or at least the widest padding. */
+  private static int width(String cell) {
+    long escapes = cell.chars().limit(WIDEST_PADDING).filter(Character::isISOControl).count();
+    return cell.length() + (ESCAPE_CHARS - 1) * (int) escapes;
   }
 
   private void printWaiting() throws IOException {
     if (!started) {
       started = true;
       for (List<String> cells : waiting) {
-        Arrays.setAll(widths, i -> Math.clamp(cells.get(i).length(), widths[i], WIDEST_PADDING));
+        Arrays.setAll(widths, i -> Math.clamp(width(cells.get(i)), widths[i], WIDEST_PADDING));
       }
       print(waiting.removeFirst());
       out.add(Arrays.stream(widths).mapToObj("-"::repeat).collect(joining("-+-", "", "\n")));
@@ -70,14 +80,32 @@ final class TableWriter implements BatchWriter {
   }
 
   private void print(List<String> cells) throws IOException {
-    var line = new StringJoiner(" | ");
     for (int i = 0; i < widths.length; i++) {
-      String padding = " ".repeat(Math.max(0, widths[i] - cells.get(i).length()));
+      int padding = Math.max(0, widths[i] - width(cells.get(i)));
       ColumnType type = headings.get(i).type();
       boolean number = type == ColumnType.INTEGER || type == ColumnType.REAL;
-      line.add(number ? padding + cells.get(i) : cells.get(i) + padding);
+      piece.append(i == 0 ? "" : " | ").repeat(' ', number ? padding : 0);
+      print(cells.get(i));
+      piece.repeat(' ', number ? 0 : padding);
     }
-    out.add(line.toString().stripTrailing() + "\n");
+    out.add(piece.toString().stripTrailing() + "\n");
+    piece.setLength(0);
+  }
+
+  private void print(String cell) throws IOException {
+    for (int at = 0; at < cell.length(); at++) {
+      char letter = cell.charAt(at);
+      if (piece.length() > PIECE_CHARS && letter != ' ' && !Character.isLowSurrogate(letter)) {
+        out.add(piece.toString());
+        piece.setLength(0);
+      }
+      // A name in a user's file must not move the cursor or retitle the window.
+      if (Character.isISOControl(letter)) {
+        piece.append("\\x").append(HexFormat.of().toHexDigits((byte) letter));
+      } else {
+        piece.append(letter);
+      }
+    }
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
@@ -131,6 +132,28 @@ class OutputFormatTest {
             .map(t -> t + "\t" + t)
             .toList(),
         text(OutputFormat.TSV, List.of(heading, heading), batch).lines().skip(1).toList());
+  }
+
+  @Test
+  void tableKeepsNeitherLongRowsNorWholeLines() throws IOException {
+    String cell = "\u007f😀 a".repeat(300_000);
+    var longestWrite = new AtomicInteger();
+    var out =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int from, int length) {
+            longestWrite.accumulateAndGet(length, Math::max);
+            super.write(bytes, from, length);
+          }
+        };
+    var writer = new TableWriter(List.of(new Heading("t", ColumnType.TEXT)), out);
+
+    writer.write(new RowBatch(1, List.of(boxed(cell))));
+    assertTrue(out.size() > cell.length(), "the row waits to be measured");
+    writer.finish(1);
+
+    assertTrue(longestWrite.get() < 1 << 20, "a write of " + longestWrite);
+    assertTrue(out.toString(UTF_8).endsWith(cell.replace("\u007f", "\\x7f") + "\n(1 row)\n"));
   }
 
   @Test
