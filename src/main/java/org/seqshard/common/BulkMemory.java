@@ -2,6 +2,7 @@ package org.seqshard.common;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A task that finds no room waits. One at a time, the <i>leader</i>, may go past the limit that
  * the others share, and never waits for one that waits: that one must give way, and drop what it
- * holds. So some task always ends. A leader that holds little and has stopped growing may be
- * waiting for its client, and loses its place to a task that needs it. Thread-safe.
+ * holds. So some task always ends. A leader that holds little, or that goes at a client's pace,
+ * loses its place after a while to a task that needs it. Thread-safe.
  */
 public final class BulkMemory {
   private static final long STEP_BYTES = 1 << 20;
@@ -32,26 +33,27 @@ public final class BulkMemory {
   /** Queries do not tell when they give bytes back. */
   private static final long LOOK_MILLIS = 50;
 
-  private static final long IDLE_AFTER_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration SMALL_LEAD = Duration.ofSeconds(5);
 
   private static final ScopedValue<Task> CURRENT = ScopedValue.newInstance();
 
   /** This process's. */
   public static final BulkMemory OF_HEAP =
       new BulkMemory(
-          MemoryBudget.HEAP_BYTES,
+          HeapRoom.OF_HEAP,
           List.of(MemoryBudget.OF_HEAP, MemoryBudget.OF_SHARDS),
           Duration.ofSeconds(30));
 
+  private final HeapRoom room;
   private final long ownSteps;
-  private final long sharedSteps;
-  private final long mostSteps;
+  private final long ceilingSteps;
   private final List<Loan> loans;
   private final Duration patience;
   private final Deque<Task> waiting = new ArrayDeque<>();
   private @Nullable Task leader;
   private boolean leaderIsShort;
   private long heldSteps;
+  private long uploadSteps;
 
   private static final class Loan {
     final MemoryBudget budget;
@@ -64,26 +66,26 @@ public final class BulkMemory {
 
   /**
    * @param patience after so long without room the leader gives way too, since a listing that holds
-   *     the memory may be waiting for the leader's
+   *     the memory may be waiting for the leader's. A large upload leads undisturbed for as long.
    */
-  public BulkMemory(long heapBytes, List<MemoryBudget> lenders, Duration patience) {
-    long steps = heapBytes / STEP_BYTES;
+  BulkMemory(HeapRoom room, List<MemoryBudget> lenders, Duration patience) {
+    long steps = room.heapBytes / STEP_BYTES;
+    this.room = room;
     this.ownSteps = steps / 8;
-    this.sharedSteps = steps * 3 / 8;
-    this.mostSteps = Math.max(sharedSteps, steps * 3 / 4 - IDLE_NODE_STEPS);
+    this.ceilingSteps = Math.max(steps * 3 / 8, steps * 3 / 4 - IDLE_NODE_STEPS);
     this.loans = lenders.stream().map(Loan::new).toList();
     this.patience = patience;
   }
 
-  /** Runs the work on this thread. If it has to give way, that is OVERLOADED. */
+  /** Runs an upload on this thread. If it has to give way, that is OVERLOADED. */
   public <T, X extends Exception> T once(FailableSupplier<T, X> work) throws X {
-    return new Task().run(work);
+    return new Task(true).run(work);
   }
 
   /** Runs the work on this thread, and again as the leader whenever it has had to give way. */
   public <T> T untilDone(Supplier<T> work) {
     for (boolean first = true; ; first = false) {
-      var task = new Task();
+      var task = new Task(false);
       try {
         if (!first) {
           task.lead(true);
@@ -106,21 +108,47 @@ public final class BulkMemory {
     }
   }
 
+  /** For an upload at each read, since one that no longer grows would never be asked. */
+  public static void giveWayToBuild() {
+    if (CURRENT.isBound() && CURRENT.get().steps > 0 && CURRENT.get().blocksBuild()) {
+      throw overloaded();
+    }
+  }
+
+  private static SeqshardException overloaded() {
+    return new SeqshardException(
+        ErrorCode.OVERLOADED,
+        "Other work holds the memory that this needs. Try again, or try another node.");
+  }
+
   /** Takes all of the steps or none. */
   private boolean tryHold(long more) {
     long before = heldSteps;
     while (heldSteps < before + more) {
-      if (heldSteps >= ownSteps) {
-        Loan richest = Collections.max(loans, comparingLong(loan -> loan.budget.freeBytes()));
-        if (!richest.budget.lend(STEP_BYTES)) {
-          drop(heldSteps - before);
-          return false;
-        }
-        richest.steps++;
+      if (!(heldSteps < ownSteps ? room.tryTake(STEP_BYTES) : tryBorrow())) {
+        drop(heldSteps - before);
+        return false;
       }
       heldSteps++;
     }
     return true;
+  }
+
+  private boolean tryBorrow() {
+    Loan richest = Collections.max(loans, comparingLong(loan -> loan.budget.freeBytes()));
+    boolean lent = richest.budget.lend(STEP_BYTES);
+    richest.steps += lent ? 1 : 0;
+    return lent;
+  }
+
+  /** Tasks that could take turns leave half of the room to queries. */
+  private long sharedSteps() {
+    return room.totalBytes() / 2 / STEP_BYTES;
+  }
+
+  /** What all tasks may hold together, and so one of them. */
+  private long mostSteps() {
+    return Math.min(ceilingSteps, room.mostForTask() / STEP_BYTES);
   }
 
   private void drop(long steps) {
@@ -133,18 +161,26 @@ public final class BulkMemory {
                 .orElseThrow();
         poorest.budget.takeBack(STEP_BYTES);
         poorest.steps--;
+      } else {
+        room.count(-STEP_BYTES);
       }
     }
   }
 
   /** For one thread. */
   private final class Task implements WorkMemory.Source {
+    private final boolean isUpload;
+    private final Stopwatch sinceFirstLead = Stopwatch.createUnstarted();
     private long bytes;
     private long steps;
+    private long wantedSteps;
     private boolean gaveWay;
     private boolean expectsMuch;
     private boolean needsRoom;
-    private long grewNanos;
+
+    Task(boolean isUpload) {
+      this.isUpload = isUpload;
+    }
 
     <T, X extends Exception> T run(FailableSupplier<T, X> work) throws X {
       try {
@@ -152,7 +188,10 @@ public final class BulkMemory {
       } finally {
         give(bytes);
         synchronized (BulkMemory.this) {
-          leader = equals(leader) ? null : leader;
+          if (equals(leader)) {
+            leader = null;
+            room.stretchFor(0);
+          }
           BulkMemory.this.notifyAll();
         }
       }
@@ -165,12 +204,6 @@ public final class BulkMemory {
     @Override
     public void take(long more) {
       long needed = stepsFor(bytes + more);
-      if (needed > mostSteps) {
-        throw new SeqshardException(
-            ErrorCode.TOO_LARGE,
-            "This needs more than the %,d MiB that a node has for an upload or a task of a build. Split the batch, or give the nodes a larger heap."
-                .formatted(mostSteps));
-      }
       if (needed > steps) {
         await(true, () -> tryTake(needed - steps));
       }
@@ -183,23 +216,47 @@ public final class BulkMemory {
       if (stepsFor(bytes) < steps) {
         synchronized (BulkMemory.this) {
           drop(steps - stepsFor(bytes));
-          steps = stepsFor(bytes);
+          count(stepsFor(bytes) - steps);
           BulkMemory.this.notifyAll();
         }
       }
     }
 
     private boolean tryTake(long more) {
+      long mostSteps = mostSteps();
+      wantedSteps = steps + more;
+      if (wantedSteps > mostSteps) {
+        throw new SeqshardException(
+            ErrorCode.TOO_LARGE,
+            "This needs more than the %,d MiB that a node has for an upload or a task of a build. Split the batch, or give the nodes a larger heap."
+                .formatted(mostSteps));
+      }
+      if (equals(leader)) {
+        room.stretchFor(wantedSteps * STEP_BYTES);
+      }
       long shared = heldSteps - (leader == null ? 0 : leader.steps) + more;
       boolean taken =
           heldSteps + more <= mostSteps
-              && ((!leaderIsShort && shared <= sharedSteps && tryHold(more))
+              && ((!leaderIsShort && shared <= sharedSteps() && tryHold(more))
                   || (tryLead() && tryHold(more)));
       if (taken) {
-        steps += more;
-        grewNanos = System.nanoTime();
+        count(more);
       }
       return taken;
+    }
+
+    private void count(long more) {
+      steps += more;
+      uploadSteps += isUpload ? more : 0;
+    }
+
+    private boolean blocksBuild() {
+      synchronized (BulkMemory.this) {
+        return leaderIsShort
+            && leader != null
+            && !leader.isUpload
+            && leader.wantedSteps + uploadSteps > mostSteps();
+      }
     }
 
     void lead(boolean forRoom) {
@@ -207,17 +264,22 @@ public final class BulkMemory {
     }
 
     private boolean tryLead() {
-      if (leader == null ? equals(waiting.peek()) : needsRoom && leader.isIdle()) {
+      if (leader == null ? equals(waiting.peek()) : needsRoom && leader.yieldsTo(this)) {
         leader = this;
-        grewNanos = System.nanoTime();
+        if (!sinceFirstLead.isRunning()) {
+          sinceFirstLead.start();
+        }
       }
       return equals(leader);
     }
 
-    private boolean isIdle() {
-      return steps < sharedSteps / 2
-          && System.nanoTime() - grewNanos > IDLE_AFTER_NANOS
-          && !waiting.contains(this);
+    /** Two large tasks would undo each other in turn, so only an upload yields, to a build. */
+    private boolean yieldsTo(Task other) {
+      Duration led = sinceFirstLead.elapsed();
+      return !waiting.contains(this)
+          && (steps < sharedSteps() / 2
+              ? led.compareTo(SMALL_LEAD) > 0
+              : isUpload && !other.isUpload && led.compareTo(patience) > 0);
     }
 
     private void await(boolean forRoom, BooleanSupplier granted) {
@@ -232,9 +294,7 @@ public final class BulkMemory {
             }
             if (equals(leader) ? waitedMillis > patience.toMillis() : leaderIsShort && steps > 0) {
               gaveWay = true;
-              throw new SeqshardException(
-                  ErrorCode.OVERLOADED,
-                  "Other work holds the memory that this needs. Try again, or try another node.");
+              throw overloaded();
             }
             BulkMemory.this.wait(LOOK_MILLIS);
           }

@@ -1,7 +1,9 @@
 package org.seqshard.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -10,6 +12,9 @@ import java.io.UncheckedIOException;
 
 /** JSON as the HTTP API spells it: names in snake case, and nulls left out. */
 public final class Json {
+  /** The heap of a short string, and of its entries in a map and in a copy of that map. */
+  public static final int VALUE_BYTES = 128;
+
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -41,6 +46,19 @@ public final class Json {
       throw new SeqshardException(ErrorCode.BAD_INPUT, "The body must be a JSON object.");
     }
     return value;
+  }
+
+  /** How many values and keys reading it makes, up to any mistake in it. */
+  public static long countValues(byte[] json) {
+    long values = 0;
+    try (JsonParser parser = MAPPER.createParser(json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        values += token.isStructEnd() ? 0 : 1;
+      }
+      return values;
+    } catch (IOException _) {
+      return values;
+    }
   }
 
   /** Reads a reply, to which a newer node may have added members. */

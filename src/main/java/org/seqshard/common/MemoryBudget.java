@@ -2,8 +2,10 @@ package org.seqshard.common;
 
 import com.carrotsearch.hppc.ObjectLongHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.lang3.function.FailableRunnable;
@@ -19,44 +21,55 @@ public final class MemoryBudget {
   /**
    * A lease of so little is never refused, which keeps small queries answered beside large ones.
    */
-  private static final long SMALL_BYTES = 256 << 10;
+  static final long SMALL_BYTES = 256 << 10;
 
   /** A user may hold so many times what is left free, so some is always left for the next. */
   private static final int TIMES_THE_FREE = 5;
 
   private static final long LOOK_NANOS = 10_000_000;
 
-  static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long HEAP_BYTES = HeapRoom.OF_HEAP.heapBytes;
 
   /** This process's: a quarter of the heap for one query, and half as much again for all. */
-  public static final MemoryBudget OF_HEAP = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 8 * 3);
+  public static final MemoryBudget OF_HEAP =
+      new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 8 * 3, HeapRoom.OF_HEAP);
 
   /** What this process's shards hold for all gateways together; see {@link WorkMemory}. */
-  public static final MemoryBudget OF_SHARDS = new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 4);
+  public static final MemoryBudget OF_SHARDS =
+      new MemoryBudget(HEAP_BYTES / 4, HEAP_BYTES / 4, HeapRoom.OF_HEAP);
 
   private final long queryBytes;
   private final long totalBytes;
+  private final HeapRoom room;
   private final ScopedValue<Claim> current = ScopedValue.newInstance();
   private final ObjectLongHashMap<String> heldByUser = new ObjectLongHashMap<>();
 
   /** What each query that waits needs in all. */
   private final Map<Claim, Long> waiting = new HashMap<>();
 
-  private volatile long freeBytes;
+  private final Set<Claim> holders = new HashSet<>();
 
+  private volatile long ownFreeBytes;
+
+  /** A gateway's, on a heap of its own. */
   public MemoryBudget(long queryBytes, long totalBytes) {
+    this(queryBytes, totalBytes, new HeapRoom(totalBytes / 3 * 8));
+  }
+
+  MemoryBudget(long queryBytes, long totalBytes, HeapRoom room) {
     this.queryBytes = queryBytes;
     this.totalBytes = totalBytes;
-    this.freeBytes = totalBytes;
+    this.room = room;
+    this.ownFreeBytes = totalBytes;
   }
 
   /** Whether under a quarter is left. */
   public boolean runsShort() {
-    return freeBytes < totalBytes / 4;
+    return freeBytes() < totalBytes / 4;
   }
 
   long freeBytes() {
-    return freeBytes;
+    return Math.min(ownFreeBytes, room.freeBytes());
   }
 
   /** Takes bytes that are free out of the budget, until {@link #takeBack}. */
@@ -70,14 +83,14 @@ public final class MemoryBudget {
 
   /** What one user gets of a budget that nobody else uses. */
   private long userBytes() {
-    return totalBytes / (TIMES_THE_FREE + 1) * TIMES_THE_FREE;
+    return Math.min(totalBytes, room.totalBytes()) / (TIMES_THE_FREE + 1) * TIMES_THE_FREE;
   }
 
   private SeqshardException tooLarge(String holder) {
     return new SeqshardException(
         ErrorCode.TOO_LARGE,
         "%s needs more than the %,d MiB that a query may hold in memory. Select fewer rows or columns, aggregate first, or add a LIMIT."
-            .formatted(holder, queryBytes >> 20));
+            .formatted(holder, Math.min(queryBytes, room.totalBytes()) >> 20));
   }
 
   private static SeqshardException overloaded() {
@@ -87,31 +100,50 @@ public final class MemoryBudget {
 
   /** Takes all of the bytes or none. */
   private synchronized boolean reserve(@Nullable Claim claim, long bytes) {
-    boolean fits = claim == null ? bytes <= freeBytes : claim.mayTake(bytes);
-    if (fits) {
-      count(claim, bytes);
+    synchronized (room) {
+      boolean fits = claim == null ? bytes <= freeBytes() : claim.mayTake(bytes);
+      boolean borrows = !fits && claim != null && claim.mayBorrow(bytes);
+      if (fits || borrows) {
+        count(claim, bytes, borrows ? bytes : 0);
+      }
+      return fits || borrows;
     }
-    return fits;
   }
 
   private synchronized void count(@Nullable Claim claim, long bytes) {
-    freeBytes = freeBytes - bytes;
+    count(claim, bytes, claim == null ? 0 : Math.clamp(bytes, -claim.borrowedBytes, 0));
+  }
+
+  /** What is borrowed of the bytes counts in the room alone, so other users keep their share. */
+  private synchronized void count(@Nullable Claim claim, long bytes, long borrowed) {
+    ownFreeBytes = ownFreeBytes - bytes + borrowed;
+    room.count(bytes);
     if (claim != null) {
       claim.heldBytes = claim.heldBytes + bytes;
-      if (heldByUser.addTo(claim.user, bytes) == 0) {
+      var _ = claim.heldBytes > 0 ? holders.add(claim) : holders.remove(claim);
+      claim.borrowedBytes += borrowed;
+      if (heldByUser.addTo(claim.user, bytes - borrowed) == 0) {
         heldByUser.remove(claim.user);
       }
     }
   }
 
-  /** False if the queries that wait would then be waiting for each other. */
+  /** False if the queries that wait would then be waiting for each other for ever. */
   private synchronized boolean startWaiting(Claim claim, long bytes) {
     long needed = claim.heldBytes + bytes;
-    if (needed + waiting.values().stream().mapToLong(Long::longValue).sum() > userBytes()) {
+    if (needed + awaitedBytes() > Math.max(userBytes(), room.totalBytes() - 2 * overdraftBytes())) {
       return false;
     }
     waiting.put(claim, needed);
     return true;
+  }
+
+  private long awaitedBytes() {
+    return waiting.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private long overdraftBytes() {
+    return totalBytes / 6;
   }
 
   private synchronized void stopWaiting(Claim claim) {
@@ -124,6 +156,7 @@ public final class MemoryBudget {
     private final BooleanSupplier answerHasBegun;
     private final Cancellation cancellation;
     private volatile long heldBytes;
+    private long borrowedBytes;
 
     public Claim(String user, BooleanSupplier answerHasBegun, Cancellation cancellation) {
       this.user = user;
@@ -144,12 +177,25 @@ public final class MemoryBudget {
 
     /** Listings that have begun may overdraw by a sixth, so that most never have to wait. */
     private boolean mayTake(long bytes) {
-      long left = freeBytes - bytes;
-      long overdraft = totalBytes / 6;
+      long left = freeBytes() - bytes;
+      long overdraft = overdraftBytes();
       return heldByUser.get(user) + bytes <= TIMES_THE_FREE * left
           || (answerHasBegun.getAsBoolean()
               && heldBytes + bytes <= overdraft
               && -left <= overdraft);
+    }
+
+    /**
+     * Listings that wait for more than the budget has could never all end. The largest then borrows
+     * what the shards and loads do not use. It stays the largest, so the others wait for its end.
+     */
+    private boolean mayBorrow(long bytes) {
+      return waiting.containsKey(this)
+          && awaitedBytes() > userBytes()
+          && bytes <= room.freeBytes() - overdraftBytes()
+          && holders.stream()
+              .noneMatch(
+                  other -> other.heldBytes > heldBytes && other.answerHasBegun.getAsBoolean());
     }
 
     /** Whether the lease has got the bytes. */
@@ -198,7 +244,7 @@ public final class MemoryBudget {
     }
 
     private synchronized boolean wouldBeTooLarge(long bytes) {
-      return heldBytes + bytes > queryBytes
+      return heldBytes + bytes > Math.min(queryBytes, room.totalBytes())
           || (claim != null && claim.heldBytes + stepsFor(bytes) > userBytes());
     }
 

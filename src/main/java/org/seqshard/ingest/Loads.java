@@ -17,6 +17,7 @@ import org.seqshard.cluster.catalog.OpenChange;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.Chores;
+import org.seqshard.common.HeapRoom;
 import org.seqshard.common.Json;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
@@ -196,13 +197,17 @@ public final class Loads implements AutoCloseable {
   /** A change that another node has taken from its client, and has checked. */
   private ChangeReply commitFor(ChangeRequest request) {
     var _ = catalog.awaitIndex(request.getIndex());
-    Change change = Json.readRequest(request.getJson().toByteArray(), Change.class);
-    var open = OpenChange.handedOver(catalog, request.getTicket());
-    Outcome outcome = new Coordinator(change, open, catalog, batches, holders).run();
-    return ChangeReply.newBuilder()
-        .setVersion(outcome.version())
-        .setChanged(outcome.changed())
-        .build();
+    try (HeapRoom.ChangeLease memory = HeapRoom.OF_HEAP.new ChangeLease()) {
+      byte[] json = request.getJson().toByteArray();
+      memory.reach(json.length, Json.countValues(json));
+      Change change = Json.readRequest(json, Change.class);
+      var open = OpenChange.handedOver(catalog, request.getTicket());
+      Outcome outcome = new Coordinator(change, open, catalog, batches, holders).run();
+      return ChangeReply.newBuilder()
+          .setVersion(outcome.version())
+          .setChanged(outcome.changed())
+          .build();
+    }
   }
 
   /** How far the cluster's build has come, if there is one. */

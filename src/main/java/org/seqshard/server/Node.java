@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
+import org.seqshard.cluster.catalog.CatalogWeight;
 import org.seqshard.cluster.catalog.KeptFiles;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Authority;
@@ -28,6 +29,7 @@ import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.cluster.replica.FileService;
 import org.seqshard.common.Chores;
 import org.seqshard.common.Disk;
+import org.seqshard.common.HeapRoom;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.Loads;
@@ -108,6 +110,7 @@ public final class Node implements Closeable {
     catalog = new ClusterCatalog(setup.catalogConfig(), peers, store::has);
     parts.register(catalog::close);
     store.keepFree(catalog::roomToRestart);
+    CatalogWeight.follow(catalog, HeapRoom.OF_HEAP::setCatalogBytes);
 
     var shard = new ShardService(store, peers.health());
     parts.register(shard::close);

@@ -22,16 +22,19 @@ import org.junit.jupiter.api.Test;
 class BulkMemoryTest {
   private static final long MIB = 1 << 20;
 
-  private final MemoryBudget gateway = new MemoryBudget(256 * MIB, 384 * MIB);
-  private final MemoryBudget shards = new MemoryBudget(256 * MIB, 256 * MIB);
+  private final HeapRoom room = new HeapRoom(1024 * MIB);
+  private final MemoryBudget gateway = new MemoryBudget(256 * MIB, 384 * MIB, room);
+  private final MemoryBudget shards = new MemoryBudget(256 * MIB, 256 * MIB, room);
   private final BulkMemory bulk = withPatience(Duration.ofHours(1));
 
   private BulkMemory withPatience(Duration patience) {
-    return new BulkMemory(1024 * MIB, List.of(gateway, shards), patience);
+    return new BulkMemory(room, List.of(gateway, shards), patience);
   }
 
   @AfterEach
   void allIsGivenBack() {
+    room.setCatalogBytes(0);
+    assertEquals(768 * MIB, room.freeBytes());
     assertEquals(384 * MIB, gateway.freeBytes());
     assertEquals(256 * MIB, shards.freeBytes());
   }
@@ -120,6 +123,51 @@ class BulkMemoryTest {
       sent.complete(true);
     }
     assertTrue(upload.join());
+  }
+
+  @Test
+  void uploadThatLeadsAndKeepsGrowingHoldsUpNoBuild() throws Exception {
+    assertTrue(buildBeside(bulk, 10, () -> WorkMemory.take(MIB / 20)).join());
+  }
+
+  @Test
+  void largeUploadThatLeadsHoldsUpNoBuild() throws Exception {
+    assertTrue(buildBeside(withPatience(Duration.ofMillis(100)), 200, () -> {}).join());
+  }
+
+  @Test
+  void slowUploadThatHoldsWhatABuildNeedsIsRefused() throws Exception {
+    var upload = buildBeside(withPatience(Duration.ofMillis(100)), 400, BulkMemory::giveWayToBuild);
+
+    var failure = assertThrows(CompletionException.class, upload::join).getCause();
+    assertTrue(failure instanceof SeqshardException e && e.code() == ErrorCode.OVERLOADED);
+  }
+
+  /** Returns an upload that has led, and has gone on reading, until a task of 450 MiB had ended. */
+  private static CompletableFuture<Boolean> buildBeside(
+      BulkMemory bulk, long uploadMebibytes, Runnable atEachRead) throws Exception {
+    var leads = new CompletableFuture<Boolean>();
+    var sent = new CompletableFuture<Boolean>();
+    var upload =
+        start(
+            () ->
+                bulk.once(
+                    () -> {
+                      BulkMemory.expectMuch();
+                      leads.complete(take(uploadMebibytes));
+                      while (!sent.isDone()) {
+                        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+                        atEachRead.run();
+                      }
+                      return true;
+                    }));
+    assertTrue(leads.join());
+    try {
+      assertTrue(start(() -> bulk.untilDone(() -> take(450))).get(40, TimeUnit.SECONDS));
+    } finally {
+      sent.complete(true);
+    }
+    return upload;
   }
 
   @Test

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -19,7 +21,8 @@ import org.seqshard.common.MemoryBudget.Lease;
 class MemoryBudgetTest {
   private static final long MIB = 1 << 20;
 
-  private final MemoryBudget budget = new MemoryBudget(256 * MIB, 384 * MIB);
+  private final HeapRoom room = new HeapRoom(1024 * MIB);
+  private final MemoryBudget budget = new MemoryBudget(256 * MIB, 384 * MIB, room);
   private final Cancellation cancellation = new Cancellation();
 
   @Test
@@ -81,6 +84,7 @@ class MemoryBudgetTest {
 
   @Test
   void listingsNeverWaitForEachOther() {
+    room.setCatalogBytes(384 * MIB);
     Lease second = lease(begun());
     second.take(200 * MIB);
     CompletableFuture<Boolean> first = startWaiting(200 * MIB);
@@ -94,8 +98,11 @@ class MemoryBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("Sorts and groups cannot go to disk")
   void listingsThatHaveBegunAndGrowSideBySideAllEnd() {
+    growSideBySide();
+  }
+
+  private void growSideBySide() {
     Lease first = lease(begun());
     first.take(150 * MIB);
     Lease second = lease(begun());
@@ -106,6 +113,48 @@ class MemoryBudgetTest {
     try (second) {
       assertDoesNotThrow(() -> second.take(50 * MIB));
     }
+    assertTrue(firstTaken.join());
+  }
+
+  @Test
+  @ExpectedToFail("Sorts and groups cannot go to disk")
+  void listingsThatGrowSideBySideAllEndBesideTheFullestCatalog() {
+    room.setCatalogBytes(384 * MIB);
+    growSideBySide();
+  }
+
+  @Test
+  void sixLargestSortsOfListingsThatHaveBegunAllEnd() {
+    var listings = Stream.generate(() -> lease(begun())).limit(6).toList();
+    listings.forEach(listing -> listing.take(53 * MIB));
+
+    var _ =
+        InParallel.map(
+            listings,
+            listings.size(),
+            listing -> {
+              try (listing) {
+                IntStream.range(53, 256).forEach(_ -> listing.take(MIB));
+                return true;
+              }
+            });
+
+    assertEquals(384 * MIB, budget.freeBytes());
+    assertEquals(768 * MIB, room.freeBytes());
+  }
+
+  @Test
+  void listingThatBorrowsLeavesOtherUsersTheirShare() {
+    Lease first = lease(begun());
+    first.take(150 * MIB);
+    Lease second = lease(begun());
+    second.take(160 * MIB);
+    CompletableFuture<Boolean> firstTaken = startWaiting(first, 50 * MIB);
+    second.take(90 * MIB);
+
+    assertTrue(lease(query("bob")).tryTake(50 * MIB));
+    assertFalse(firstTaken.isDone());
+    second.close();
     assertTrue(firstTaken.join());
   }
 

@@ -14,7 +14,9 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.WorkMemory;
 import org.seqshard.index.bins.ContigRoom;
 import org.seqshard.index.spill.Spill;
 import org.seqshard.ingest.transfer.Parts;
@@ -75,12 +77,13 @@ public final class Exports {
   private int send(
       long contigs, Supplier<OutputStream> out, ToIntFunction<Supplier<OutputStream>> writer) {
     if (!ContigRoom.isTakenBy(contigs)) {
-      return writer.applyAsInt(out);
+      return WorkMemory.call(MemoryBudget.OF_HEAP, () -> writer.applyAsInt(out));
     }
     try (var spill = new Spill(scratch)) {
       int result =
-          BulkMemory.OF_HEAP.once(
+          BulkMemory.OF_HEAP.untilDone(
               () -> {
+                // Only the directory is charged, so a try that gives way has written nothing.
                 ContigRoom.await(contigs);
                 return writer.applyAsInt(() -> into(spill));
               });

@@ -5,18 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
-import org.seqshard.common.ErrorCode;
+import org.seqshard.common.BulkMemory;
 import org.seqshard.common.Foreground;
+import org.seqshard.common.HeapRoom;
 import org.seqshard.common.Json;
 import org.seqshard.common.MemoryBudget;
-import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
@@ -36,7 +36,6 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
   private static final int HEAP_BYTES_A_BYTE_OF_ALIASES = 12;
 
   public List<Route> routes() {
-    var largeChange = new Semaphore(1);
     return List.of(
         Route.post("/v1/uploads/genome", Access.ADMIN, this::uploadGenome),
         Route.post("/v1/uploads/packed-genome", Access.ADMIN, this::uploadPackedGenome),
@@ -46,7 +45,7 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
         Route.get("/v1/uploads/template-piece", Access.ADMIN, this::templatePiece),
         Route.post("/v1/uploads/track", Access.ADMIN, this::uploadTrack),
         Route.post("/v1/uploads/discard", Access.ADMIN, this::discard),
-        Route.post("/v1/changes", Access.ADMIN, exchange -> commit(exchange, largeChange)),
+        Route.post("/v1/changes", Access.ADMIN, this::commit),
         Route.get("/v1/build", Access.READER, this::buildStatus),
         Route.get("/v1/fasta", Access.READER, this::export));
   }
@@ -128,6 +127,7 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
       @Override
       protected void afterRead(int bytes) {
         Foreground.giveWay(bytes);
+        BulkMemory.giveWayToBuild();
       }
     };
   }
@@ -141,25 +141,24 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
     exchange.sendJson(Map.of());
   }
 
-  /** The heap has room for one change that is larger than other bodies. */
-  private void commit(Exchange exchange, Semaphore largeChange) throws IOException {
+  private void commit(Exchange exchange) throws IOException {
     exchange.allowBodyOf(ChangeRules.LARGEST_CHANGE_BYTES);
-    byte[] body = exchange.startOfBody(ChangeRules.LARGEST_BODY_BYTES + 1);
-    if (body.length <= ChangeRules.LARGEST_BODY_BYTES) {
+    try (HeapRoom.ChangeLease memory = HeapRoom.OF_HEAP.new ChangeLease()) {
+      byte[] body = readCharged(exchange, memory);
       exchange.authorizeAgain();
+      memory.reach(body.length, Json.countValues(body));
       commit(exchange, body);
-      return;
     }
-    if (!largeChange.tryAcquire()) {
-      throw new SeqshardException(
-          ErrorCode.OVERLOADED, "This node is busy with another very large change. Try again.");
-    }
-    try {
-      body = Bytes.concat(body, exchange.body());
-      commit(exchange, body);
-    } finally {
-      largeChange.release();
-    }
+  }
+
+  private static byte[] readCharged(Exchange exchange, HeapRoom.ChangeLease memory)
+      throws IOException {
+    List<byte[]> pieces = new ArrayList<>();
+    do {
+      memory.reach((long) STEP_BYTES * pieces.size(), 0);
+      pieces.add(exchange.startOfBody(STEP_BYTES));
+    } while (pieces.getLast().length == STEP_BYTES);
+    return Bytes.concat(pieces.toArray(byte[][]::new));
   }
 
   private void commit(Exchange exchange, byte[] body) throws IOException {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -135,6 +136,17 @@ class ScatterPressureTest {
 
     Scatter scatter = scatter(false, begun(), List.of(route(0, full)));
     assertEquals("[0]", assertThrows(SeqshardException.class, () -> finish(scatter)).getMessage());
+  }
+
+  @Test
+  @ExpectedToFail("A node that work has ended cannot be told from a machine that was killed")
+  void callThatEndsOneReplicaDoesNotEndTheOther() {
+    Route route = route(0, node(Served::count), node(Served::count));
+    nodes.forEach(node -> node.shard.script = _ -> node.machine.kill());
+
+    var _ = failure(List.of(route));
+
+    assertEquals(1, nodes.stream().filter(node -> node.machine.isDead()).count());
   }
 
   private Account begun() {

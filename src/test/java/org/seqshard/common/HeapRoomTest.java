@@ -1,0 +1,101 @@
+package org.seqshard.common;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.seqshard.common.HeapRoom.ChangeLease;
+
+/** With the sizes of the default heap. */
+class HeapRoomTest {
+  private static final long MIB = 1 << 20;
+  private static final long FULLEST_CATALOG = 400 * MIB;
+
+  private final HeapRoom room = new HeapRoom(1024 * MIB);
+  private final MemoryBudget gateway = new MemoryBudget(256 * MIB, 384 * MIB, room);
+  private final MemoryBudget shards = new MemoryBudget(256 * MIB, 256 * MIB, room);
+  private final BulkMemory bulk = new BulkMemory(room, List.of(gateway, shards), Duration.ZERO);
+
+  @Test
+  void budgetsTogetherLeaveAQuarterOfTheHeapBesideTheCatalog() {
+    room.setCatalogBytes(FULLEST_CATALOG);
+
+    assertEquals(368, fill(gateway) + fill(shards));
+    assertEquals(ErrorCode.OVERLOADED, failure(() -> bulk.once(() -> take(10))));
+    assertEquals(ErrorCode.OVERLOADED, failure(() -> change(1)));
+  }
+
+  @Test
+  void largestQueryFitsAloneBesideTheFullestCatalog() {
+    room.setCatalogBytes(FULLEST_CATALOG);
+
+    gateway.new Claim("ada", () -> false, new Cancellation())
+        .run(() -> assertTrue(gateway.new Lease("A sort").tryTake(256 * MIB)));
+    assertTrue(shards.new Lease("Its scan").tryTake(64 * MIB));
+  }
+
+  @Test
+  void taskThatCannotFitBesideTheCatalogAndItsChangeIsRefused() {
+    room.setCatalogBytes(FULLEST_CATALOG);
+    assertTrue(bulk.untilDone(() -> take(496)));
+    assertEquals(368 * MIB, room.freeBytes());
+    assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(497))));
+
+    try (var _ = change(10)) {
+      assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(496))));
+    }
+    room.setCatalogBytes(0);
+    assertTrue(bulk.untilDone(() -> take(704)));
+  }
+
+  @Test
+  void catalogThatIsTooLargeForItsHeapCanStillBeReadAndCutDown() {
+    room.setCatalogBytes(900 * MIB);
+
+    try (var census = gateway.new Lease("A census")) {
+      assertTrue(census.tryTake(50 * MIB));
+      assertFalse(census.tryTake(100 * MIB));
+      assertDoesNotThrow(() -> change(1));
+    }
+  }
+
+  @Test
+  void changesLeaveRoomForTheirBuilds() {
+    try (var _ = change(96);
+        var _ = change(16)) {
+      assertEquals(ErrorCode.OVERLOADED, failure(() -> change(16)));
+      assertDoesNotThrow(() -> change(1).close());
+      assertTrue(bulk.untilDone(() -> take(400)));
+    }
+    assertEquals(768 * MIB, room.freeBytes());
+  }
+
+  private ChangeLease change(long mebibytesOfJson) {
+    ChangeLease lease = room.new ChangeLease();
+    lease.reach(mebibytesOfJson * MIB, 0);
+    return lease;
+  }
+
+  private static int fill(MemoryBudget budget) {
+    int mebibytes = 0;
+    while (budget.new Lease("A step").tryTake(MIB)) {
+      mebibytes++;
+    }
+    return mebibytes;
+  }
+
+  private static boolean take(long mebibytes) {
+    WorkMemory.take(mebibytes * MIB);
+    return true;
+  }
+
+  private static ErrorCode failure(Executable taking) {
+    return assertThrows(SeqshardException.class, taking).code();
+  }
+}
