@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.common.Disk;
@@ -44,7 +46,7 @@ final class LostVersions {
 
   /** Takes a state that is no older than this run's join. If it throws, delete nothing. */
   void follow(CatalogState state) {
-    if (lacksSeen(state)) {
+    if (lacksSeen(state) || mayLackALaterOne(state)) {
       setAside();
     }
     seen = state.head().getVersionsList().getLast();
@@ -64,6 +66,16 @@ final class LostVersions {
             Recovery.history(state.head()), seen.getVersion(), seen.getCommittedMillis());
   }
 
+  /** The note lags, and a node may die before it hears of a version whose files it has. */
+  private boolean mayLackALaterOne(CatalogState state) {
+    if (state.head().getLeapsList().stream().allMatch(l -> l.getVersion() <= seen.getVersion())) {
+      return false;
+    }
+    Set<String> unnamed = new HashSet<>(store.names());
+    state.ranges().forEach(range -> range.getFilesList().forEach(f -> unnamed.remove(f.getName())));
+    return !unnamed.isEmpty();
+  }
+
   /** As links, which take no room. */
   private void setAside() {
     try {
@@ -75,7 +87,7 @@ final class LostVersions {
       }
       Disk.syncWithParents(folder);
       LOG.error(
-          "The catalog has lost version {}. This node's files are kept in {} until a purge, or until you delete it.",
+          "The catalog may have lost version {} or a later one. This node's files are kept in {} until a purge, or until you delete it.",
           seen.getVersion(),
           folder);
     } catch (IOException e) {

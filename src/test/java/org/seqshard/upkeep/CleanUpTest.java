@@ -46,20 +46,23 @@ class CleanUpTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gone back", "number used again", "recovered"})
+  @ValueSource(strings = {"gone back", "number used again", "recovered", "recovered at once"})
   void filesOfAVersionThatTheCatalogHasLostAreSetAside(String how) {
     try (var test = new SteppedCluster(folder, 2, 1 << 30)) {
       test.load();
       CatalogState first = test.state();
-      test.load();
       test.tidyForLong();
+      test.load();
+      if (!how.endsWith("at once")) {
+        test.tidyForLong();
+      }
       Node before = test.node(0);
       Set<String> files = test.filesOf(before);
       assertFalse(Files.exists(before.store.setAsideFolder()));
 
       before.kill();
       test.cluster.catalog.replace(first);
-      if (how.equals("recovered")) {
+      if (how.startsWith("recovered")) {
         var leapt = first.toImage().toBuilder().setHead(Recovery.pastLostVersions(first.head(), 0));
         test.cluster.catalog.replace(CatalogState.of(leapt.build()));
       } else if (how.equals("number used again")) {
