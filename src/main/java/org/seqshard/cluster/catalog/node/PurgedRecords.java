@@ -1,6 +1,7 @@
 package org.seqshard.cluster.catalog.node;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Catalog;
@@ -64,8 +65,9 @@ final class PurgedRecords {
         fill(Seat.SEGMENT_BYTES);
         fill(0);
         look.seat().orElseThrow().snapshot().join();
+        voter.deleteOvertakenParts();
       }
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       LOG.info("Purged records will be erased from the catalog log later: {}", e.toString());
     }
   }

@@ -53,6 +53,9 @@ public final class SeatFolders {
   /** Seats that fail before they have caught up must not pile up. */
   private static final int EARLIER_KEPT = 2;
 
+  /** Deeper down are only the parts of snapshots that have not arrived whole. */
+  private static final int DEPTH = 3;
+
   private final Path root;
   private @Nullable Path newest;
   private boolean hasEarlier;
@@ -203,6 +206,9 @@ public final class SeatFolders {
           versions.add(
               CheckedFile.read(snapshot, VERSION_ALONE).getCatalog().getHead().getVersion());
         }
+        if (!snapshotParts(folder).isEmpty()) {
+          return true;
+        }
         if (!LogSegments.read(files(folder), e -> versionBuiltOn(e).ifPresent(versions::add))) {
           // Damage hides what follows it, until that is erased too.
           return true;
@@ -212,6 +218,21 @@ public final class SeatFolders {
     } catch (IOException | UncheckedIOException _) {
       // Ratis has just deleted a file.
       return true;
+    }
+  }
+
+  /**
+   * Ratis keeps what it got of a snapshot whose transfer broke off. One that is still arriving is
+   * later than any that its seat has.
+   */
+  public void deleteOvertakenParts() throws IOException {
+    for (Path folder : folders()) {
+      long had = snapshots(folder).stream().mapToLong(s -> end(s).getIndex()).max().orElse(-1);
+      for (Path part : snapshotParts(folder)) {
+        if (end(part).getIndex() <= had) {
+          Files.deleteIfExists(part);
+        }
+      }
     }
   }
 
@@ -269,13 +290,25 @@ public final class SeatFolders {
   }
 
   private static List<Path> snapshots(Path folder) throws IOException {
-    var isSnapshot = SimpleStateMachineStorage.SNAPSHOT_REGEX.asMatchPredicate();
-    return files(folder).stream().filter(p -> isSnapshot.test(p.getFileName().toString())).toList();
+    return files(folder).stream().filter(SeatFolders::isSnapshot).toList();
   }
 
-  /** Deeper down are only the parts of a snapshot that was still arriving. */
+  private static List<Path> snapshotParts(Path folder) throws IOException {
+    try (var paths = Files.walk(folder)) {
+      return paths
+          .filter(path -> folder.relativize(path).getNameCount() > DEPTH && isSnapshot(path))
+          .toList();
+    }
+  }
+
+  private static boolean isSnapshot(Path file) {
+    return SimpleStateMachineStorage.SNAPSHOT_REGEX
+        .matcher(file.getFileName().toString())
+        .matches();
+  }
+
   private static List<Path> files(Path folder) throws IOException {
-    try (var paths = Files.walk(folder, 3)) {
+    try (var paths = Files.walk(folder, DEPTH)) {
       return paths.filter(Files::isRegularFile).toList();
     }
   }

@@ -186,6 +186,10 @@ public final class Voter implements AutoCloseable {
     return folders.holdRecordsBefore(version);
   }
 
+  public void deleteOvertakenParts() throws IOException {
+    folders.deleteOvertakenParts();
+  }
+
   /** Deletes the logs that a node kept from its time as a voter. The state must be on its disk. */
   public synchronized void dropLogsIfRetired(CatalogState state) {
     if (seat == null

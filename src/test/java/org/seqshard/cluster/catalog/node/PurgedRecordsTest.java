@@ -32,6 +32,7 @@ class PurgedRecordsTest {
       commit(nodes, CommitVersion.newBuilder().addEnded(0));
       assertFalse(filesWithSecret().isEmpty());
       nodes.kill(2);
+      leavePartOfASnapshot(nodes.folder(1));
 
       var begin = BeginBuild.newBuilder().setBuilder(nodes.at(0).self());
       long build = nodes.at(0).submit(Command.newBuilder().setBeginBuild(begin)).orThrow().index();
@@ -46,6 +47,15 @@ class PurgedRecordsTest {
       nodes.kill(0, 1, 2);
       nodes.start(0, 1, 2);
       assertEquals(4, nodes.read(2));
+    }
+  }
+
+  /** As Ratis does when a transfer breaks off. */
+  private static void leavePartOfASnapshot(Path node) throws IOException {
+    try (var paths = Files.walk(node.resolve("seats"), 3)) {
+      Path logs = paths.filter(path -> path.endsWith("current")).findAny().orElseThrow();
+      Path staged = Files.createDirectories(logs.resolveSibling("tmp/snapshot-broken"));
+      Files.writeString(staged.resolve("snapshot.1_1"), SECRET);
     }
   }
 
