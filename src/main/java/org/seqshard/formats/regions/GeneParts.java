@@ -1,6 +1,7 @@
 package org.seqshard.formats.regions;
 
 import com.google.common.primitives.Ints;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,14 @@ final class GeneParts {
   private record Gene(
       Part first, Map<String, String> labels, long start, long end, int parts, boolean numbered) {}
 
+  /** A row with more labels may show that two with fewer are of one gene, so it comes first. */
+  private static final Comparator<Part> MOST_LABELS_FIRST =
+      Comparator.<Part>comparingInt(part -> -labels(part.row).size())
+          .thenComparing(part -> labels(part.row).toString())
+          .thenComparingLong(part -> part.row.start())
+          .thenComparingLong(part -> part.row.end());
+
+  private final PartsById arrived = new PartsById(MOST_LABELS_FIRST, this::take);
   private final SequencedMap<String, Gene> waiting = new LinkedHashMap<>();
 
   /** Finds a waiting gene that is not the first of its ID by any one of its labels. */
@@ -55,9 +64,26 @@ final class GeneParts {
   }
 
   void add(Part part) {
+    arrived.add(keyOfId(part), part);
+  }
+
+  private static String keyOfId(Part part) {
+    String id = identity(part.row.attributes());
+    return id == null ? "line " + part.line : part.row.chrom() + "\t" + id;
+  }
+
+  private void take(Part part) {
+    try {
+      file(part);
+    } catch (Refusal refusal) {
+      throw refusal.at(fileName, part.line);
+    }
+  }
+
+  private void file(Part part) {
     Row row = part.row;
     String id = identity(row.attributes());
-    String key = id == null ? "line " + part.line : row.chrom() + "\t" + id;
+    String key = keyOfId(part);
     if (differingLabel(waiting.get(key), row) != null) {
       key =
           labelKeys(row, labels(row))
@@ -84,7 +110,7 @@ final class GeneParts {
               .formatted(Refusal.quote(id)));
     }
     waiting.put(key, gene);
-    if (id != null && !key.equals(row.chrom() + "\t" + id)) {
+    if (!key.equals(keyOfId(part))) {
       String own = key;
       labelKeys(row, gene.labels).forEach(label -> keysByLabel.putIfAbsent(label, own));
     }
@@ -96,6 +122,7 @@ final class GeneParts {
   }
 
   void finish() {
+    arrived.finish();
     while (!waiting.isEmpty()) {
       passOn();
     }
@@ -110,7 +137,7 @@ final class GeneParts {
 
   /** Annotations that were joined use each other's IDs, for genes with other names or tags. */
   private static @Nullable String differingLabel(@Nullable Gene gene, Row row) {
-    if (gene != null && number(row) == null) {
+    if (gene != null && !isFurtherPart(gene, row)) {
       for (var label : labels(row).entrySet()) {
         if (!gene.labels.getOrDefault(label.getKey(), label.getValue()).equals(label.getValue())) {
           return label.toString();
@@ -118,6 +145,13 @@ final class GeneParts {
       }
     }
     return null;
+  }
+
+  /** Numbered parts may each have labels of their own. */
+  private static boolean isFurtherPart(Gene gene, Row row) {
+    Integer first = number(gene.first.row);
+    Integer number = number(row);
+    return first != null && number != null && !number.equals(first);
   }
 
   private static Stream<String> labelKeys(Row row, Map<String, String> labels) {

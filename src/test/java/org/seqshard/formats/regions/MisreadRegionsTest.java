@@ -5,9 +5,12 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static org.seqshard.formats.Inputs.assertRefused;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -285,6 +288,8 @@ class MisreadRegionsTest {
         "+|.|ID=g;Name=n;gene_id=a -|.|ID=g;Name=n;gene_id=b 90-105,395-410",
         "+|.|ID=g;Name=n;locus_tag=a +|.|ID=g;locus_tag=a;gene_id=b 90-105",
         "+|.|ID=g;Name=g +|.|ID=g;Name=b 90-105,290-305",
+        "+|.|ID=g;Name=a +|.|ID=g;Name=b;part=1 90-105,290-305",
+        "+|.|ID=g;Name=a;part=1 +|.|ID=g;Name=b;part=1 90-105,290-305",
         "+|.|ID=g;Name=a;part=1 +|.|ID=g;Name=b;part=2 90-105"
       })
   void geneInPartsHasOnePromoter(String low, String high, String promoters) throws IOException {
@@ -292,8 +297,33 @@ class MisreadRegionsTest {
     String second = "chr1|.|gene|301|400|.|" + high + "\n";
     List<String> expected = List.of(promoters.split(",", -1));
 
-    assertEquals(String.join(" ", expected), places("a?promoters=10:5", first + second));
-    assertEquals(String.join(" ", expected.reversed()), places("a?promoters=10:5", second + first));
+    assertEquals(expected.stream().sorted().toList(), sortedPromoters(List.of(first, second)));
+    assertEquals(expected.stream().sorted().toList(), sortedPromoters(List.of(second, first)));
+  }
+
+  private List<String> sortedPromoters(List<String> rows) throws IOException {
+    return Stream.of(places("a?promoters=10:5", String.join("", rows)).split(" "))
+        .sorted()
+        .toList();
+  }
+
+  @Test
+  void promotersOfOneIdNeverDependOnTheOrderOfItsRows() throws IOException {
+    List<String> labels =
+        List.of(
+            "Name=A;locus_tag=TA", "Name=B", "locus_tag=TB", "Name=B;locus_tag=TB", "gene_id=C");
+    for (Set<String> four : Sets.combinations(ImmutableSet.copyOf(labels), 4)) {
+      List<String> rows =
+          four.stream()
+              .map(
+                  some ->
+                      "chr1|.|gene|%d01|%<d50|.|+|.|ID=g;%s\n"
+                          .formatted(labels.indexOf(some) + 1, some))
+              .toList();
+      for (List<String> order : Collections2.permutations(rows)) {
+        assertEquals(sortedPromoters(rows), sortedPromoters(order), order.toString());
+      }
+    }
   }
 
   @Test
@@ -305,8 +335,7 @@ class MisreadRegionsTest {
             "chr1|.|gene|501|600|.|+|.|ID=g;locus_tag=B\n");
 
     for (List<String> order : Collections2.permutations(rows)) {
-      String found = places("a?promoters=10:5", String.join("", order));
-      assertEquals(List.of("290-305", "90-105"), Stream.of(found.split(" ")).sorted().toList());
+      assertEquals(List.of("290-305", "90-105"), sortedPromoters(order));
     }
   }
 
