@@ -343,12 +343,11 @@ test("a refresh of the cluster page keeps scrolling and focus", async () => {
   assert.ok(await cancel.evaluate((element) => element === document.activeElement));
 });
 
-test("the console works under a proxy's path, and explains the proxy's own errors", async (t) => {
+/** Gives the address of a proxy that passes on all calls but those that the function takes. */
+async function proxied(t, takes) {
   const ca = await readFile(join(dir, "ca.pem"));
-  let down = false;
   const proxy = createServer((asked, reply) => {
-    if (down || !asked.url.startsWith("/genomes/")) {
-      reply.writeHead(502).end("<h1>Bad Gateway</h1>");
+    if (takes(asked, reply)) {
       return;
     }
     const { method, headers } = asked;
@@ -359,7 +358,34 @@ test("the console works under a proxy's path, and explains the proxy's own error
     asked.pipe(onward).on("error", () => reply.destroy());
   });
   t.after(() => proxy.close().closeAllConnections());
-  const address = `http://${HOST}:${await listen(proxy)}/genomes`;
+  return `http://${HOST}:${await listen(proxy)}/genomes`;
+}
+
+test("a node is not called silent while long calls hold the browser's connections", async (t) => {
+  const page = await signIn(
+    await proxied(t, (asked) => asked.url.includes("endless")),
+    link("SELECT 1"),
+    token,
+  );
+  await shownAsTsv(page);
+  await page.evaluate(() => {
+    for (let call = 0; call < 6; call++) {
+      fetch(`endless-${call}`).catch(() => {});
+    }
+  });
+  await page.getByRole("link", { name: "Cluster" }).click();
+
+  assert.match(await page.locator("#cluster .problem").innerText(), /The node is running/);
+});
+
+test("the console works under a proxy's path, and explains the proxy's own errors", async (t) => {
+  let down = false;
+  const address = await proxied(
+    t,
+    (asked, reply) =>
+      (down || !asked.url.startsWith("/genomes/")) &&
+      reply.writeHead(502).end("<h1>Bad Gateway</h1>"),
+  );
   const page = await signIn(address, link("SELECT locus FROM regions"), token);
   assert.equal(await shownAsTsv(page), "locus\nchr1:1-18\n");
   assert.match(await downloaded(page, "bed"), /^chr1\t0\t18\t/);

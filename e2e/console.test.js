@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
+import { readAnswer } from "../src/main/resources/console/answer.js";
 import { complaints, link, shownAsTsv, signIn } from "./browser.js";
 import { demo, launcher, run, scratch, seqshard } from "./cluster.js";
 
@@ -177,6 +178,98 @@ test("an old version is shown as old, and an admin can pin it", async () => {
   await page.getByRole("link", { name: "Run on version 2" }).click();
   await page.getByText("from version 2").waitFor();
   assert.ok(await page.locator("#old").isHidden());
+});
+
+test("a link to the present address runs its query", async () => {
+  const page = await open("#sql");
+  await page.route(
+    "**/v1/query?*",
+    (route) => route.continue({ url: `${route.request().url()}&version=1` }),
+    { times: 1 },
+  );
+  await page.locator("textarea").fill("SELECT count(*) AS n FROM samples");
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.getByRole("link", { name: "Run on version 2" }).click();
+  await page.getByText("from version 2").waitFor();
+});
+
+test("an answer is shown though its plot and its age cannot be had", async () => {
+  const sql = "SELECT sample, bases FROM samples ORDER BY sample";
+  const page = await open("#sql");
+  await page.route(/v1\/versions|v1\/query.*version=/, (route) => route.fulfill({ status: 503 }));
+  await page.locator("textarea").fill(sql);
+  await page.getByRole("button", { name: "Run" }).click();
+
+  assert.equal(await shownAsTsv(page), await seqshard("query", sql));
+  assert.match(await page.locator("#answer p").innerText(), /There is no plot/);
+  assert.ok(await page.locator("#age").isHidden());
+});
+
+test("a motif that is too long is refused, and not cut", async () => {
+  const page = await open();
+  await page.getByLabel("Motif").focus();
+  await page.keyboard.insertText("ACGT".repeat(300));
+  await page.getByRole("button", { name: "Count hits" }).click();
+
+  assert.equal((await page.getByLabel("Motif").inputValue()).length, 1200);
+  assert.match(await page.getByRole("alert").innerText(), /1,?000/);
+});
+
+test("a held key changes the address seldom, and it ends as the editor does", async () => {
+  const page = await open("#sql");
+  await page.locator("textarea").waitFor();
+  const changes = await page.locator("textarea").evaluate((editor) => {
+    let count = 0;
+    const replace = history.replaceState.bind(history);
+    history.replaceState = (...state) => ++count && replace(...state);
+    for (let n = 1; n <= 300; n++) {
+      editor.value = `SELECT ${n}`;
+      editor.dispatchEvent(new Event("input", { bubbles: true }));
+    }
+    return count;
+  });
+
+  assert.ok(changes < 10, `${changes} changes`);
+  await page.waitForURL(/SELECT\+300/);
+});
+
+test("a search for a number does not find the end of another", async () => {
+  const page = await open("#samples");
+  await page.locator("#sample-list table").waitFor();
+  const finds = async (term) => {
+    await page.getByLabel("Find").fill(term);
+    return (await page.locator("#sample-list td:first-child").allInnerTexts()).includes("S00012");
+  };
+
+  assert.ok(await finds("12"));
+  assert.ok(!(await finds("2")));
+});
+
+test("an answer of more letters than a text can hold is cut off", async () => {
+  const row = Buffer.from(`["${"A".repeat(1_000_000)}"],`);
+  const start = Buffer.from('{"columns":[{"name":"s","type":"text"}],"rows":[');
+
+  const { rows, whole } = await readAnswer([
+    start,
+    ...Array(600).fill(row),
+    Buffer.from("[null]]}"),
+  ]);
+
+  assert.ok(!whole && rows.length >= 200);
+});
+
+test("the list of samples is in order, though the node sorts nothing", async () => {
+  const page = await open("#sql");
+  const asked = page.waitForRequest("**/v1/query?*");
+  await page.getByRole("link", { name: "Samples" }).click();
+  await page.locator("#sample-list table").waitFor();
+
+  assert.doesNotMatch((await asked).postData(), /ORDER BY/);
+  const names = await page.locator("#sample-list td:first-child").allInnerTexts();
+  assert.equal(
+    ["sample", ...names, ""].join("\n"),
+    await seqshard("query", "SELECT sample FROM samples ORDER BY 1"),
+  );
 });
 
 test("a search for several tags finds the samples that have them all", async () => {

@@ -2,6 +2,8 @@
 
 /** More than any one-row-a-sample answer has; a longer one is cut off here, and downloaded. */
 const MOST_ROWS = 200_000;
+/** Parsing may double a text, and a browser's longest has 536 million letters. */
+const MOST_LETTERS = 200_000_000;
 /** The letters of rows in one request, and in one row: far below a node's limits on a body. */
 const PIECE_LETTERS = 500_000;
 const LONGEST_ROW = 2_000_000;
@@ -26,8 +28,10 @@ async function firstRows(pieces) {
         quoted = true;
       } else if (letter === "[") {
         depth++;
-      } else if (letter === "]" && --depth === 1 && ++rows > MOST_ROWS) {
-        return { json: `${json}${text.slice(0, i + 1)}]}`, whole: false };
+      } else if (letter === "]" && --depth === 1) {
+        if (++rows > MOST_ROWS || json.length > MOST_LETTERS) {
+          return { json: `${json}${text.slice(0, i + 1)}]}`, whole: false };
+        }
       }
     }
     json += text;

@@ -2,10 +2,13 @@
 
 import { call, get } from "./api.js";
 import { byId, counted, html, megabytes, showError, table, update } from "./dom.js";
+import { answers } from "./silence.js";
 
 const REFRESH_MILLIS = 3000;
 /** A node waits 2 s for its peers' reports, and a little for the voters. */
 const PATIENCE_MILLIS = 5000;
+const SLOW =
+  "The node is running, but slow to answer. Six queries in this browser's tabs take all its connections; cancel one in its tab.";
 const page = byId("cluster");
 let asking = false;
 
@@ -110,10 +113,13 @@ async function refresh() {
   }
   asking = true;
   const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+  const alive = answers();
   try {
     draw(...(await Promise.all([get("v1/status", signal), get("v1/queries", signal)])));
   } catch (error) {
-    drawUnknown(signal.aborted ? new Error("The node does not answer.") : error);
+    drawUnknown(
+      signal.aborted ? new Error((await alive) ? SLOW : "The node does not answer.") : error,
+    );
   } finally {
     asking = false;
   }

@@ -70,4 +70,10 @@ byId("sign-in").addEventListener("submit", (event) => {
 });
 byId("sign-out").addEventListener("click", () => session.end());
 window.addEventListener("hashchange", navigate);
+// A link to the present address changes no hash.
+byId("newest").addEventListener("click", ({ target, ctrlKey, metaKey, shiftKey }) => {
+  if (target.href === location.href && !ctrlKey && !metaKey && !shiftKey) {
+    navigate();
+  }
+});
 navigate();

@@ -60,9 +60,9 @@ function showAge({ keep, days, versions }) {
   byId("old-text").textContent = `Version ${shown.version} is old${when}.`;
   byId("newest").textContent = `Run on version ${newest.version}`;
   byId("newest").href = linkTo({ sql: shown.sql });
-  byId("kept").textContent =
-    pins.length > 0 ? `Pinned as ${pins.join(", ")}.` : `The version is kept ${rule}.`;
-  byId("pin").hidden = pins.length > 0;
+  const kept = own ? `The version is kept ${rule}.` : "The version is no longer kept.";
+  byId("kept").textContent = pins.length > 0 ? `Pinned as ${pins.join(", ")}.` : kept;
+  byId("pin").hidden = pins.length > 0 || !own;
 }
 
 async function pin() {
@@ -93,9 +93,12 @@ export async function run(sql, version) {
     const start = performance.now();
     const answer = await query(sql, version, signal);
     const millis = Math.round(performance.now() - start);
+    // The answer stands even if these fail, as when its version has ended meanwhile.
     const [plots, versions] = await Promise.all([
-      plotsOf(sql, answer, signal),
-      watched(get("v1/versions", signal)),
+      plotsOf(sql, answer, signal).catch(({ message }) => [
+        html("p", { class: "hint" }, `There is no plot. ${message}`),
+      ]),
+      watched(get("v1/versions", signal)).catch(() => null),
     ]);
     signal.throwIfAborted();
     byId("answer").replaceChildren(table(answer.names, answer.rows, answer.numeric), ...plots);
@@ -105,8 +108,11 @@ export async function run(sql, version) {
       : `Stopped after ${size} of version ${answer.version}. Download the answer to get all of it.`;
     shown = { sql, version: answer.version, answer };
     byId("permalink").href = linkTo({ sql, version: answer.version });
-    showAge(versions);
     setBusy(false);
+    byId("age").hidden = !versions;
+    if (versions) {
+      showAge(versions);
+    }
   } catch (error) {
     if (!signal.aborted) {
       clearResult();

@@ -30,7 +30,8 @@ function finder(term) {
   if (tag) {
     return (row) => cell(row, "tags").includes(tag);
   }
-  const start = /^\p{L}/u.test(term) ? "(?<!\\p{L})" : "";
+  const number = /^\d/.test(term) ? "(?<!\\d)0*" : "";
+  const start = /^\p{L}/u.test(term) ? "(?<!\\p{L})" : number;
   const word = new RegExp(start + term.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"), "iu");
   return (row) => texts(row).some((text) => word.test(text));
 }
@@ -48,7 +49,11 @@ function draw() {
   const rows = samples.rows.filter((row) => finders.every((finds) => finds(row)));
   const summary = `${rows.length} of ${counted(samples.rows.length, "sample")} in version ${samples.version}`;
   byId("sample-list").replaceChildren(
-    html("p", { class: "hint" }, summary),
+    html(
+      "p",
+      { class: "hint" },
+      samples.whole ? summary : `${summary}. It has more, which do not fit this page.`,
+    ),
     table(samples.names, rows, samples.numeric),
   );
 }
@@ -56,7 +61,9 @@ function draw() {
 export async function openSamples(_, visit) {
   samples = undefined;
   draw();
-  samples = await query("SELECT * FROM samples ORDER BY sample", undefined, visit);
+  // A node's sort has no room for many samples with many attributes.
+  samples = await query("SELECT * FROM samples", undefined, visit);
+  samples.rows.sort((a, b) => (cell(a, "sample") < cell(b, "sample") ? -1 : 1));
   draw();
 }
 

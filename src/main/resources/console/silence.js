@@ -7,8 +7,14 @@ const PATIENCE_MILLIS = 4000;
 const waits = new Set();
 let watching = false;
 
-const answers = () =>
-  fetch("health", { cache: "no-store", signal: AbortSignal.timeout(PATIENCE_MILLIS) }).then(
+/** Long queries may hold all six of a browser's connections. Calls without cookies get others. */
+export const answers = () =>
+  fetch("health", {
+    cache: "no-store",
+    credentials: "omit",
+    redirect: "manual",
+    signal: AbortSignal.timeout(PATIENCE_MILLIS),
+  }).then(
     () => true,
     () => false,
   );
