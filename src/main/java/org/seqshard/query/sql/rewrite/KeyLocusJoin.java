@@ -7,7 +7,6 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.language.LocusCall;
@@ -32,15 +31,7 @@ record KeyLocusJoin() implements Rewrite {
                 rex.makeCall(Functions.CONTIG, call.b())));
       }
     }
-    RexNode condition = RexUtil.composeConjunction(rex, conjuncts);
-    Join keyed =
-        join.copy(
-            join.getTraitSet(),
-            condition,
-            join.getLeft(),
-            join.getRight(),
-            join.getJoinType(),
-            false);
-    return RelOptUtil.pushDownJoinConditions(keyed, Rels.builder(join));
+    return RelOptUtil.pushDownJoinConditions(
+        Rels.withConditions(join, conjuncts), Rels.builder(join));
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.RelFactories;
@@ -57,6 +58,17 @@ public final class Rels {
   static RelNode join(RelNode left, RelNode right, JoinRelType type, List<RexNode> conjuncts) {
     RexNode condition = RexUtil.composeConjunction(rex(left), conjuncts);
     return LogicalJoin.create(left, right, List.of(), condition, Set.of(), type);
+  }
+
+  /** The same join on other conditions. */
+  public static Join withConditions(Join join, List<RexNode> conjuncts) {
+    return join.copy(
+        join.getTraitSet(),
+        RexUtil.composeConjunction(rex(join), conjuncts),
+        join.getLeft(),
+        join.getRight(),
+        join.getJoinType(),
+        false);
   }
 
   /** The input's columns, and then these. */

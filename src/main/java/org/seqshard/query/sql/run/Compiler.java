@@ -155,13 +155,7 @@ public final class Compiler {
             (part instanceof RexCall key && key.getOperands().stream().anyMatch(Rels::isCollection))
                 ? rex.makeCall(SqlStdOperatorTable.IS_TRUE, part)
                 : part);
-    return join.copy(
-        join.getTraitSet(),
-        RexUtil.composeConjunction(rex, parts),
-        join.getLeft(),
-        join.getRight(),
-        join.getJoinType(),
-        false);
+    return Rels.withConditions(join, parts);
   }
 
   private static RexNode checkingEachPair(Join join) {

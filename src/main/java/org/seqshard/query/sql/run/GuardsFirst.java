@@ -51,13 +51,7 @@ final class GuardsFirst implements Rewrite {
         parts.removeAll(others);
         parts.add(Guarded.allTrue(rex, others));
       }
-      return join.copy(
-          join.getTraitSet(),
-          RexUtil.composeConjunction(rex, parts),
-          join.getLeft(),
-          join.getRight(),
-          join.getJoinType(),
-          false);
+      return Rels.withConditions(join, parts);
     }
     return operator.accept(inner);
   }
