@@ -107,7 +107,7 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
     if (!KeyedSubQuery.canKey(query, outer) || keys.stream().anyMatch(Rels::isCollection)) {
       return null;
     }
-    RelNode domain = Rels.distinct(sourceOf(Rels.project(left, keys)));
+    RelNode domain = OuterValues.of(sourceOf(Rels.project(left, keys)));
     var keyed = new KeyedSubQuery(outer, values, domain);
     RelNode joined = keyed.join(left, keys, query, join.getJoinType());
     boolean canCopy =

@@ -74,6 +74,9 @@ public record LocusCheck(Condition a, Condition b) {
     Rewrite visit =
         operator -> {
           for (List<Lineage> loci : comparedIn(operator, origins)) {
+            if (OuterValues.copy(plan, operator)) {
+              break;
+            }
             checks.add(
                 new LocusCheck(rowsOf(loci.getFirst(), origins), rowsOf(loci.getLast(), origins)));
             Field apart = new KeptApart(plan, origins, operator, loci).by();
