@@ -135,8 +135,9 @@ class RefusalTest {
           SELECT 1 FROM (VALUES ('ACGT', 'NGG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND pam = 'NGG' => or the PAM of another
           SELECT sample FROM matches WHERE motif = 'ACGT' GROUP BY sample HAVING count(DISTINCT mismatches) > 1 => beside the motif
           SELECT 1 FROM samples a CROSS JOIN samples b JOIN regions USING (sample) => Several tables on one side
-          SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT 'a') ORDER BY 1 LIMIT 2) t => SELECT * FROM
-          SELECT 1 FROM samples t WHERE EXISTS (SELECT 1 FROM regions t WHERE chrom_start < bases) => another alias
+          SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT  'a') LIMIT 2) t WHERE nope => column 82
+          SELECT * FROM ((SELECT nope FROM samples) UNION (SELECT 'a') LIMIT 2) t => column 24
+          SELECT contigs AS bases, bases FROM samples ORDER BY bases => ambiguous
           SELECT t.bases FROM regions t => no column "bases"
           SELECT 1 FROM regions a JOIN regions b ON inside(a.locus, b.locus) OR a.name = b.name JOIN samples s USING (sample) => Several tables on one side
           SELECT 1 FROM regions a JOIN regions b ON distance(a.locus, 'gene') = distance(b.locus, 'gene') JOIN samples s USING (sample) => Several tables on one side

@@ -401,6 +401,9 @@ class StandardMeaningTest {
           SELECT count(*) FROM (SELECT * FROM matches WHERE motif = 'GAATTC' EXCEPT SELECT * FROM matches WHERE motif = 'GAATTC' AND strand = '+') => 1
           SELECT count(*) FROM matches m WHERE motif = 'GAATTC' AND EXISTS (SELECT 1 FROM regions WHERE name = 'g1' AND inside(m.locus, locus, 'same')) => 1
           SELECT DISTINCT (SELECT count(*) FROM samples b WHERE b.sample = g.sample AND b.sample <> p.sample) FROM regions g JOIN regions p ON near(g.locus, p.locus, 5) => 0
+          SELECT sum((SELECT count(*) FROM samples WHERE a.sample < b.sample)) FROM regions a JOIN regions b ON overlapping(a.locus, b.locus) => 0
+          SELECT count(*) FROM regions a JOIN regions b ON a.locus = b.locus WHERE NOT EXISTS (SELECT count(*) FROM samples WHERE a.sample <> b.sample HAVING count(*) > 0) => 4
+          SELECT sum((SELECT count(*) FROM samples WHERE a.sample = 'A' AND b.sample = 'B')) FROM regions a JOIN regions b ON inside(a.locus, b.locus) => 0
           """)
   void harmlessQueryIsNotRefused(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -516,8 +519,63 @@ class StandardMeaningTest {
           SELECT sum(NULL), avg(k), stddev(k) FROM (SELECT NULL AS k FROM samples) => null null null
           SELECT lag(coalesce(sample, 'all'), 1, 'x') OVER (ORDER BY sample DESC), lag(count(sample), 1, 0) OVER (ORDER BY sample DESC) FROM samples GROUP BY ROLLUP(sample) => B 1; all 2; x 0
           SELECT string_agg(name, '' ORDER BY chrom_end || name), count(DISTINCT sample) FROM regions => g1g3g2 2
+          SELECT count(*) FROM regions WHERE chrom_start / nullif(5, 0) = chrom_start / nullif(5, 0) => 4
+          SELECT count(*) FROM regions WHERE -nullif(5, 0) * chrom_end >= -nullif(5, 0) * chrom_end => 4
           """)
   void validQueryIsPlanned(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT 'a') ORDER BY 1 DESC LIMIT 2) t => B; a
+          SELECT * FROM ((SELECT bases FROM samples ORDER BY 1) LIMIT 1) => 10
+          SELECT * FROM ((SELECT ')' AS x) UNION ALL SELECT '(' ORDER BY x OFFSET 1) a, (((VALUES 1) UNION (VALUES 2)) ORDER BY 1 LIMIT 1) b => ) 1
+          SELECT n FROM samples s, LATERAL ((SELECT s.bases AS n) UNION (SELECT 20) ORDER BY n LIMIT 1) WHERE contigs = 1 => 10; 20
+          """)
+  void queryThatStartsWithAParenthesisTakesOrderAndLimit(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample FROM samples t WHERE EXISTS (SELECT 1 FROM regions t WHERE chrom_end >= bases * 1 AND t.sample = 'A' AND chrom_end < 11) => B
+          SELECT t.sample, (SELECT t.name FROM regions t WHERE t.chrom_end <= bases ORDER BY t.chrom_end DESC LIMIT 1) FROM samples t => A g3; B g1
+          SELECT (SELECT count(*) FROM regions t JOIN samples s ON s.sample = t.sample AND t.chrom_end < n) FROM (VALUES 5, 10) t(n) => 1; 2
+          SELECT (SELECT max(bases + n) FROM samples) FROM (VALUES 1) samples(n) => 31
+          SELECT (SELECT (SELECT t.c + b + a FROM (VALUES 100) t(c)) + t.b FROM (VALUES 10) t(b)) + t.a FROM (VALUES 1) t(a) => 122
+          SELECT m FROM (VALUES 1) t(n), LATERAL (SELECT n + t.bases AS m FROM samples t) => 11; 31
+          SELECT (WITH w AS (SELECT t.bases AS b) SELECT t.bases + n FROM samples t, w ORDER BY t.bases DESC LIMIT 1) FROM (VALUES (1, 0)) t(n, bases) => 31
+          SELECT (SELECT t.x + y + n FROM (SELECT t.x * 2 AS x) t, LATERAL (SELECT t.x * 100 AS y) u) FROM (VALUES (1, 7)) t(n, x) => 1415
+          SELECT (SELECT y + n FROM (VALUES 9) t(x), (SELECT t.x AS y) u) FROM (VALUES (1, 7)) t(n, x) => 8
+          SELECT (SELECT count(*) + n FROM samples t, UNNEST(t.tags) u) FROM (SELECT 10 AS n, tags FROM samples) t => 13; 13
+          """)
+  void innerTableHidesNoOuterColumn(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT *, bases FROM (SELECT sample, bases FROM samples) ORDER BY bases LIMIT 1 => B 10 10
+          SELECT bases, s.bases FROM samples s ORDER BY bases DESC LIMIT 1 => 30 30
+          SELECT DISTINCT bases, bases FROM samples ORDER BY bases LIMIT 1 => 10 10
+          SELECT bases, bases FROM samples ORDER BY -bases LIMIT 1 => 30 30
+          SELECT count(*) AS n, count(*) AS n FROM regions GROUP BY sample HAVING n > 0 ORDER BY n LIMIT 1 => 1 1
+          SELECT *, k FROM (VALUES 1) a(k) FULL JOIN (VALUES 2) b(k) USING (k) ORDER BY k DESC LIMIT 1 => 2 2
+          """)
+  void nameThatIsRepeatedForOneValueIsNotAmbiguous(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 }

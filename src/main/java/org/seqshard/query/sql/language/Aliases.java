@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
@@ -40,16 +41,40 @@ final class Aliases extends SqlShuttle {
     return eachName(
         spared,
         name -> {
-          List<SqlNode> items =
-              select.getSelectList().stream()
-                  .filter(item -> name.getSimple().equals(SqlValidatorUtil.alias(item)))
-                  .toList();
-          if (items.size() > 1) {
+          List<SqlNode> values = valuesCalled(select, name);
+          if (!areAlike(values)) {
             throw new Mistake(
                 name, "Several columns are called \"%s\". Rename one.".formatted(name));
           }
-          return items.isEmpty() ? name : SqlUtil.stripAs(items.getFirst());
+          return values.isEmpty() ? name : values.getFirst();
         });
+  }
+
+  /** Writes out each name that several items have, if they are all one value. */
+  static SqlNode withoutRepeats(SqlSelect select, SqlNode clause) {
+    return eachName(
+        clause,
+        name -> {
+          List<SqlNode> values = valuesCalled(select, name);
+          // A number would pass for a column's place, and a copy of a subquery has no scope.
+          return values.size() > 1
+                  && areAlike(values)
+                  && !(values.getFirst() instanceof SqlLiteral)
+                  && Trees.all(values.getFirst()).noneMatch(part -> part.isA(SqlKind.QUERY))
+              ? values.getFirst()
+              : name;
+        });
+  }
+
+  private static List<SqlNode> valuesCalled(SqlSelect select, SqlIdentifier name) {
+    return select.getSelectList().stream()
+        .filter(item -> name.getSimple().equals(SqlValidatorUtil.alias(item)))
+        .map(SqlUtil::stripAs)
+        .toList();
+  }
+
+  private static boolean areAlike(List<SqlNode> values) {
+    return values.stream().allMatch(value -> Validator.isSame(value, values.getFirst()));
   }
 
   @Override

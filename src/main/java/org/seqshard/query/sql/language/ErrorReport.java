@@ -26,8 +26,6 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
       Pattern.compile(
           "(Column|Object|Table|Unknown identifier) '(.*?)'( not found.*)?", Pattern.DOTALL);
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
-  private static final Pattern ORDER_OR_LIMIT = Pattern.compile("(?i)order|limit|offset");
-  private static final Pattern TWO_PARENTHESES = Pattern.compile("(?i)\\( ?\\( ?(select|with)\\b");
   private static final Pattern ALIAS = Pattern.compile("(?i)\\b(?:as|with) (\\w+)");
   private static final Pattern SLOT = Pattern.compile("`?\\$(text|integer)`?\\(\\d+\\)");
 
@@ -50,18 +48,12 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
     }
     String text = shape.form().text();
     String message = Objects.requireNonNullElse(e.getMessage(), "").lines().findFirst().orElse("");
-    SqlParserPos at = e.getPos();
-    int offset = at == null ? 0 : offset(at.getLineNum(), at.getColumnNum());
+    int offset = offsetOf(e);
     Matcher token = TOKEN.matcher(text);
     if (message.startsWith("Encountered \"<EOF>") || !token.find(offset)) {
       return error(text.length(), ErrorCode.BAD_QUERY, "The query ends too early.");
     }
-    if (ORDER_OR_LIMIT.matcher(token.group()).matches()
-        && TWO_PARENTHESES.matcher(text.substring(0, offset)).find()) {
-      message =
-          "The syntax goes wrong at \"%s\". If its subquery starts with a parenthesis, write (SELECT * FROM (...) %1$s ...)"
-              .formatted(token.group());
-    } else if (message.startsWith("Non-query")) {
+    if (message.startsWith("Non-query")) {
       message = "A query starts with SELECT, WITH or EXPLAIN";
     } else if (message.startsWith("Encountered")
         || message.startsWith("Incorrect")
@@ -74,29 +66,33 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
   }
 
   SeqshardException of(CalciteContextException e) {
-    String message =
-        Objects.requireNonNullElse(Objects.requireNonNullElse(e.getCause(), e).getMessage(), "");
+    String message = messageOf(e);
     if (message.endsWith("is ambiguous")) {
       message += ". Put its table's name and a dot before it";
     }
     Matcher unknown = UNKNOWN.matcher(message);
     int offset = offset(e.getPosLine(), e.getPosColumn());
-    // Calcite names the table of a column that stands alone, and then finds the inner one.
-    if (unknown.matches()
-        && message.contains("' not found in table '")
-        && !shape.form().text().substring(0, offset).stripTrailing().endsWith(".")) {
-      return error(
-          offset,
-          ErrorCode.BAD_QUERY,
-          "The outer table with the column \"%s\" has the name of an inner one. Give it another alias."
-              .formatted(unknown.group(2)));
-    }
     return error(
         offset,
         ErrorCode.BAD_QUERY,
         unknown.matches()
             ? unknownName(unknown.group(1), unknown.group(2))
             : SLOT.matcher(message).replaceAll("...") + (message.endsWith(".") ? "" : "."));
+  }
+
+  /** Calcite names the table of a column that stands alone, and then finds an inner one. */
+  boolean isOfHiddenTable(CalciteContextException e) {
+    String before = shape.form().text().substring(0, offset(e.getPosLine(), e.getPosColumn()));
+    return messageOf(e).contains("' not found in table '") && !before.stripTrailing().endsWith(".");
+  }
+
+  private static String messageOf(CalciteContextException e) {
+    return Objects.requireNonNullElse(Objects.requireNonNullElse(e.getCause(), e).getMessage(), "");
+  }
+
+  int offsetOf(SqlParseException e) {
+    SqlParserPos at = e.getPos();
+    return at == null ? 0 : offset(at.getLineNum(), at.getColumnNum());
   }
 
   private String unknownName(String kind, String name) {

@@ -1,7 +1,9 @@
 package org.seqshard.query.sql.language;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.plan.ConventionTraitDef;
@@ -11,7 +13,6 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlUtil;
@@ -36,16 +37,22 @@ public final class Frontend {
           .withUnquotedCasing(Casing.TO_LOWER)
           .withConformance(new Dialect());
 
+  /** What is done only to a query that has failed without it. */
+  private enum Retry {
+    COMMAS_BELOW_USING,
+    INNER_NAMES
+  }
+
   private Frontend() {}
 
   /** The checkpoint is run often, also by all that later works on the operators, and may throw. */
   public static Statement analyze(
       Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint) {
-    return analyze(shape, metadata, checkpoint, false);
+    return analyze(shape, metadata, checkpoint, EnumSet.noneOf(Retry.class));
   }
 
   private static Statement analyze(
-      Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint, boolean allUsing) {
+      Shape shape, Supplier<RelMetadataQuery> metadata, Runnable checkpoint, Set<Retry> retries) {
     String text = shape.form().text();
     // Blanked rather than parsed: the standard's spelling is EXPLAIN PLAN FOR.
     boolean explain = text.stripLeading().regionMatches(true, 0, EXPLAIN, 0, EXPLAIN.length());
@@ -61,20 +68,33 @@ public final class Frontend {
       SizeLimit.check(parsed);
       NamedWindows.writeOut(parsed);
       AllowList.check(parsed);
+      if (retries.contains(Retry.INNER_NAMES)) {
+        InnerNames.makeDistinct(parsed);
+      }
       SqlNode plain =
-          Desugar.of(Trees.copy(Precedence.mended(parsed, allUsing)), shape.form().holes());
+          Desugar.of(
+              Trees.copy(Precedence.mended(parsed, retries.contains(Retry.COMMAS_BELOW_USING))),
+              shape.form().holes());
       SqlNode query = validator.validate(OuterTotals.moved(plain));
       MixedValues.check(validator, query);
       var converter = new Converter(validator, tables, cluster);
       RelRoot root = converter.convertQuery(query, false, true);
       return new Statement(explain, root.project(), converter.selects(), headings(root));
     } catch (SqlParseException e) {
+      Shape mended = shape.withSelectBefore(errors.offsetOf(e));
+      if (mended != null) {
+        checkpoint.run();
+        return analyze(mended, metadata, checkpoint, retries);
+      }
       throw errors.of(e);
     } catch (CalciteContextException e) {
+      if (errors.isOfHiddenTable(e) && retries.add(Retry.INNER_NAMES)) {
+        return analyze(shape, metadata, checkpoint, retries);
+      }
       throw errors.of(e);
     } catch (Mistake e) {
-      if (validator.metAmbiguousUsing() && !allUsing) {
-        return analyze(shape, metadata, checkpoint, true);
+      if (validator.metAmbiguousUsing() && retries.add(Retry.COMMAS_BELOW_USING)) {
+        return analyze(shape, metadata, checkpoint, retries);
       }
       throw errors.of(e);
     }
@@ -86,7 +106,7 @@ public final class Frontend {
     var planner = new VolcanoPlanner();
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
     RelOptCluster cluster =
-        RelOptCluster.create(planner, new RexBuilder(new TypeFactory(checkpoint)));
+        RelOptCluster.create(planner, new CallBuilder(new TypeFactory(checkpoint)));
     cluster.setMetadataQuerySupplier(metadata);
     return cluster;
   }

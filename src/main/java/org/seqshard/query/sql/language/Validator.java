@@ -329,7 +329,7 @@ final class Validator extends SqlValidatorImpl {
     }
     var keys = new SqlNodeList(written.getParserPosition());
     for (SqlNode key : written) {
-      SqlNode spared = Aliases.spareColumns(this, select, key);
+      SqlNode spared = Aliases.withoutRepeats(select, Aliases.spareColumns(this, select, key));
       select.setOrderBy(SqlNodeList.of(spared));
       if (!select.isDistinct() || !isSelected(select, spared)) {
         super.validateOrderList(select);

@@ -28,13 +28,36 @@ public final class SourceMap {
     slotOffsets.add(queryOffset);
   }
 
+  /** For the shape with so many characters put in at the offset. */
+  SourceMap with(int shapeOffset, int characters) {
+    var longer = new SourceMap(sql);
+    longer.slotOffsets.addAll(slotOffsets);
+    int next = stepAt(shapeOffset) + 1;
+    for (int step = 0; step < shapeOffsets.size(); step++) {
+      longer.align(shapeOffsets.get(step) + (step < next ? 0 : characters), queryOffsets.get(step));
+      if (step + 1 == next) {
+        longer.align(shapeOffset + characters, inQuery(shapeOffset));
+      }
+    }
+    return longer;
+  }
+
   /** An error at an offset in the shape's text. */
   public SeqshardException errorInShape(int shapeOffset, ErrorCode code, String message) {
+    return errorAt(inQuery(shapeOffset), code, message);
+  }
+
+  private int inQuery(int shapeOffset) {
+    int step = stepAt(shapeOffset);
+    return queryOffsets.get(step) + shapeOffset - shapeOffsets.get(step);
+  }
+
+  private int stepAt(int shapeOffset) {
     int step = shapeOffsets.size() - 1;
     while (shapeOffsets.get(step) > shapeOffset) {
       step--;
     }
-    return errorAt(queryOffsets.get(step) + shapeOffset - shapeOffsets.get(step), code, message);
+    return step;
   }
 
   /** The same error, pointing at the slot's literal if it has one. */
