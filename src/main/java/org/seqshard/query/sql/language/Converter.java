@@ -25,6 +25,7 @@ import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexCorrelVariable;
@@ -33,6 +34,7 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -131,9 +133,29 @@ final class Converter extends SqlToRelConverter {
         && Objects.requireNonNull(validator).isAggregate(select)
         && validator.getSelectScope(select) instanceof AggregatingSelectScope scope) {
       converted = readingGroups(converted, grouping, scope);
+      if (scope.resolved.get().groupSets.size() > 1) {
+        converted = allowingNull(converted, validator.getValidatedNodeType(select));
+      }
     }
     selects.add(converted);
     return converted;
+  }
+
+  /**
+   * Validation takes a key for nullable if it reads a key of a ROLLUP, though it stands outside.
+   */
+  private RelNode allowingNull(RelNode rows, RelDataType validated) {
+    List<RexNode> columns = new ArrayList<>(rexBuilder.identityProjects(rows.getRowType()));
+    for (RelDataTypeField field : validated.getFieldList()) {
+      RexNode column = columns.get(field.getIndex());
+      if (field.getType().isNullable() && !column.getType().isNullable()) {
+        columns.set(field.getIndex(), rexBuilder.makeAbstractCast(field.getType(), column, false));
+      }
+    }
+    return RexUtil.isIdentity(columns, rows.getRowType())
+        ? rows
+        : LogicalProject.create(
+            rows, List.of(), columns, rows.getRowType().getFieldNames(), Set.of());
   }
 
   @Override
@@ -332,16 +354,21 @@ final class Converter extends SqlToRelConverter {
     SqlNode value = call.operand(0);
     RelDataType to = context.getValidator().getValidatedNodeTypeIfKnown(call);
     RelDataType from = context.getValidator().getValidatedNodeTypeIfKnown(value);
-    if (to == null || from == null || !canFail(from, to)) {
+    if (to == null || from == null || !(canFail(from, to) || countsTruth(from, to))) {
       return Objects.requireNonNull(StandardConvertletTable.INSTANCE.get(call))
           .convertCall(context, call);
     }
     RexBuilder rex = context.getRexBuilder();
-    String source = call.getKind() == SqlKind.CAST ? ErrorReport.asTyped(value) : "";
+    String source =
+        call.getKind() == SqlKind.CAST && canFail(from, to) ? ErrorReport.asTyped(value) : "";
     return rex.makeCall(
         to,
         Functions.CHECKED_CAST,
         List.of(context.convertExpression(value), rex.makeLiteral(source)));
+  }
+
+  private static boolean countsTruth(RelDataType from, RelDataType to) {
+    return SqlTypeUtil.isBoolean(from) && SqlTypeUtil.isIntType(to);
   }
 
   private static boolean canFail(RelDataType from, RelDataType to) {

@@ -62,6 +62,10 @@ final class Desugar extends SqlShuttle {
   /** Calcite's decimals have 19 digits in all, which {@code 100.0 * a / b} soon overflows. */
   @Override
   public SqlNode visit(SqlLiteral literal) {
+    if (literal.getTypeName() == SqlTypeName.BOOLEAN && literal.getValue() == null) {
+      // The parser takes this name for a truth value.
+      return new SqlIdentifier("unknown", literal.getParserPosition());
+    }
     return literal instanceof SqlNumericLiteral number && number.isExact() && !number.isInteger()
         ? real(number)
         : literal;

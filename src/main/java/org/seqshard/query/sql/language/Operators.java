@@ -31,8 +31,8 @@ final class Operators implements SqlOperatorTable {
       List.of(
           ("abs avg cardinality cast ceil char_length coalesce count dense_rank exp first_value floor"
                   + " grouping lag last_value lead ln log10 lower max min ntile nullif position"
-                  + " power rank replace round row_number sign sqrt stddev stddev_pop stddev_samp"
-                  + " substring sum trim upper var_pop")
+                  + " power rank replace round row_number sign sqrt stddev stddev_samp"
+                  + " substring sum trim upper")
               .split(" "));
 
   private static final List<SqlOperator> BORROWED =
@@ -55,8 +55,10 @@ final class Operators implements SqlOperatorTable {
           SqlLibraryOperators.STRING_AGG,
           SqlLibraryOperators.SUBSTR_POSTGRESQL,
           SqlLibraryOperators.TRY_CAST,
-          sampleVariance("var_samp"),
-          sampleVariance("variance"));
+          spread("var_samp", SqlKind.VAR_SAMP),
+          spread("variance", SqlKind.VAR_SAMP),
+          spread("var_pop", SqlKind.VAR_POP),
+          spread("stddev_pop", SqlKind.STDDEV_POP));
 
   private static final Map<String, SqlOperator> ADDED =
       Stream.of(Functions.PUBLIC, Functions.INTERNAL, BORROWED)
@@ -71,10 +73,13 @@ final class Operators implements SqlOperatorTable {
           .filter(name -> !name.startsWith("$"))
           .collect(Collectors.toUnmodifiableSet());
 
-  /** Calcite's own is typed as never null, though it is for a group of one row. */
-  private static SqlOperator sampleVariance(String name) {
+  /**
+   * Calcite's own are typed as never null, though they are for a group of one row, or of none, as
+   * DISTINCT under a ROLLUP makes.
+   */
+  private static SqlOperator spread(String name, SqlKind kind) {
     return SqlBasicAggFunction.create(
-        name, SqlKind.VAR_SAMP, ReturnTypes.DOUBLE_FORCE_NULLABLE, OperandTypes.NUMERIC);
+        name, kind, ReturnTypes.DOUBLE_FORCE_NULLABLE, OperandTypes.NUMERIC);
   }
 
   static String name(SqlOperator operator) {
@@ -113,8 +118,12 @@ final class Operators implements SqlOperatorTable {
       return;
     }
     SqlStdOperatorTable.instance().lookupOperatorOverloads(name, category, syntax, found, matcher);
-    // These look like columns, so the allow-list misses them; SYSTEM_USER names the node's account.
-    found.removeIf(operator -> operator.getSyntax() == SqlSyntax.FUNCTION_ID);
+    // These look like columns, so the allow-list misses them. PI would hide a column, and
+    // SYSTEM_USER names the node's account.
+    found.removeIf(
+        operator ->
+            Set.of(SqlSyntax.FUNCTION_ID, SqlSyntax.FUNCTION_ID_CONSTANT)
+                .contains(operator.getSyntax()));
   }
 
   @Override

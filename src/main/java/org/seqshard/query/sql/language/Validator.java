@@ -125,6 +125,8 @@ final class Validator extends SqlValidatorImpl {
           || call.isA(SPREADS)
           || Set.of(Functions.MOD, Functions.REMAINDER).contains(call.getOperator())) {
         checkNumbers(scope, call);
+      } else if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
+        allowTruthAsInteger(scope, call);
       } else if (call.getOperator().equals(Functions.OUTER_TOTAL)) {
         OuterTotals.Moved moved = OuterTotals.find(scope, call);
         setValidatedNodeType(call, deriveType(getSelectScope(moved.select()), moved.aggregate()));
@@ -149,6 +151,17 @@ final class Validator extends SqlValidatorImpl {
       return checkWindow(scope, over, type);
     }
     return type;
+  }
+
+  /** Calcite has no such cast, and does not check a call whose type is known. */
+  private void allowTruthAsInteger(SqlValidatorScope scope, SqlCall cast) {
+    RelDataType to = deriveType(scope, cast.operand(1));
+    if (SqlTypeUtil.isIntType(to) && !SqlUtil.isNullLiteral(cast.operand(0), false)) {
+      RelDataType from = deriveType(scope, cast.operand(0));
+      if (SqlTypeUtil.isBoolean(from)) {
+        setValidatedNodeType(cast, typeFactory.createTypeWithNullability(to, true));
+      }
+    }
   }
 
   @Override

@@ -57,6 +57,7 @@ public final class Casts {
             number.startsWith("+") && !number.startsWith("+-") ? number.substring(1) : number);
       }
       case Long whole -> whole;
+      case Boolean truth -> truth ? 1L : 0L;
       default -> {
         double real = ((Number) value).doubleValue();
         yield Math.abs(real) < 0x1p63 ? (Long) (long) real : null;
