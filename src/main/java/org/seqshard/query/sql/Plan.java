@@ -13,6 +13,7 @@ import org.seqshard.query.sql.rewrite.NameCheck;
 import org.seqshard.query.sql.rewrite.RefuseUnpushed;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.rewrite.Slots;
+import org.seqshard.query.sql.rewrite.SubQueryKeys;
 import org.seqshard.query.sql.run.Compiler;
 import org.seqshard.query.sql.run.Execution;
 import org.seqshard.query.sql.run.Program;
@@ -22,20 +23,27 @@ import org.seqshard.query.sql.scan.ScanSpec;
 import org.seqshard.query.sql.shape.Shape;
 import org.seqshard.query.sql.shape.SourceMap;
 
-/** All that the queries of one shape have in common. It depends on no dataset and no value. */
+/**
+ * All that the queries of one shape have in common. It depends on no dataset and no value.
+ *
+ * @param takesAllKeys see {@link SubQueryKeys}
+ */
 record Plan(
     List<Heading> headings,
     List<NameCheck> checks,
     List<LocusCheck> locusChecks,
     List<Program> feeds,
     List<ScanSpec> scans,
-    Program program) {
+    Program program,
+    boolean takesAllKeys) {
 
-  static Plan of(Shape shape, boolean pushdown, Runnable checkpoint) {
+  static Plan of(Shape shape, boolean pushdown, boolean onlyAskedKeys, Runnable checkpoint) {
     Statement statement = Frontend.analyze(shape, Metadata::new, checkpoint);
     var slots = new Slots(statement.operators().getCluster(), shape.values().size());
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
-    Rewriter.Rewritten rewritten = new Rewriter(slots, pushdown).rewrite(statement.operators());
+    var keys = new SubQueryKeys(onlyAskedKeys);
+    Rewriter.Rewritten rewritten =
+        new Rewriter(slots, pushdown, keys).rewrite(statement.operators());
     List<RelNode> parts = rewritten.parts();
     RefuseUnpushed.checkSharedSearches(
         parts.stream().flatMap(part -> scansOf(part).stream()).toList());
@@ -49,7 +57,8 @@ record Plan(
         scansOf(main),
         statement.explain()
             ? new Explanation(main, feeds, shape.values().size())
-            : Compiler.compile(main));
+            : Compiler.compile(main),
+        keys.tookAll());
   }
 
   private static List<ScanSpec> scansOf(RelNode operator) {

@@ -5,11 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.List;
+import java.util.function.Function;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.Result;
+import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.LocusEngine;
 import org.seqshard.query.sql.run.Execution;
 import org.seqshard.query.sql.shape.Shape;
@@ -40,12 +42,14 @@ public final class Sql {
           "SELECT s.sample, count(m.motif) AS hits FROM samples s LEFT JOIN matches m"
               + " ON m.sample = s.sample AND m.motif IN ('A') GROUP BY s.sample ORDER BY hits DESC");
 
+  private record PlanKey(Shape.Form form, boolean onlyAskedKeys) {}
+
   private final Mode mode;
   private final MemoryBudget budget;
-  private final Cache<Shape.Form, LazyPlan> plans =
+  private final Cache<PlanKey, LazyPlan> plans =
       Caffeine.newBuilder()
           .maximumWeight(1000L * PLAN_WEIGHT)
-          .<Shape.Form, LazyPlan>weigher((form, _) -> PLAN_WEIGHT + form.text().length())
+          .<PlanKey, LazyPlan>weigher((key, _) -> PLAN_WEIGHT + key.form().text().length())
           .executor(Runnable::run)
           .build();
 
@@ -77,13 +81,23 @@ public final class Sql {
               .formatted(Query.MAX_CHARS, Query.MAX_MOTIFS));
     }
     Shape shape = Shape.of(query.text());
-    Plan plan = plan(shape, cancellation, becomeHeavy);
+    Plan plan = plan(shape, false, cancellation, becomeHeavy);
     List<List<String>> motifRows =
         Lists.transform(query.motifs(), motif -> List.of(motif.name(), motif.letters()));
-    var execution =
-        new Execution(shape.values(), plan.feeds(), motifRows, engine, cancellation, budget);
+    Function<Plan, RowSource> start =
+        chosen -> {
+          var execution =
+              new Execution(
+                  shape.values(), chosen.feeds(), motifRows, engine, cancellation, budget);
+          return new Answer(execution, () -> chosen.open(execution, shape.source()));
+        };
     return new Result(
-        plan.headings(), new Answer(execution, () -> plan.open(execution, shape.source())));
+        plan.headings(),
+        plan.takesAllKeys()
+            ? new SecondTry(
+                () -> start.apply(plan),
+                () -> start.apply(plan(shape, true, cancellation, becomeHeavy)))
+            : start.apply(plan));
   }
 
   /** Loads Calcite and plans the usual queries, so that the first user does not wait for it. */
@@ -92,15 +106,16 @@ public final class Sql {
   }
 
   Plan plan(Shape shape, Cancellation cancellation) {
-    return plan(shape, cancellation, () -> {});
+    return plan(shape, false, cancellation, () -> {});
   }
 
-  private Plan plan(Shape shape, Cancellation cancellation, Runnable becomeHeavy) {
+  private Plan plan(
+      Shape shape, boolean onlyAskedKeys, Cancellation cancellation, Runnable becomeHeavy) {
     try {
       return plans
-          .get(shape.form(), _ -> new LazyPlan())
+          .get(new PlanKey(shape.form(), onlyAskedKeys), _ -> new LazyPlan())
           .get(
-              checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, checkpoint),
+              checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, onlyAskedKeys, checkpoint),
               cancellation,
               becomeHeavy);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {

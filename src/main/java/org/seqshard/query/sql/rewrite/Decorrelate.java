@@ -24,7 +24,7 @@ import org.seqshard.query.sql.scan.Rewrite;
  *
  * @param mayCopy whether the outer rows may be read a second time, to list their values
  */
-record Decorrelate(boolean mayCopy) implements Rewrite {
+record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
   /** Each copy can double a plan. */
   private static final int MAX_COPYING_OPERATORS = 500;
 
@@ -43,11 +43,15 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
       // Like outer rows, the subquery's own must have their conditions before they are copied.
       return operator;
     }
-    RelNode joined = mayCopy ? failing.joined() : null;
+    RelNode joined = mayCopy && !wanted.onlyAsked() ? failing.joined() : null;
     if (joined == null || Rels.size(joined) > MAX_COPYING_OPERATORS) {
       joined = join(join, join.getRight());
+    } else {
+      wanted.noteAllTaken();
     }
-    if (joined == null && mayCopy && Rels.contains(join.getRight(), Guarded::inProjection)) {
+    if (joined == null
+        && mayCopy
+        && (wanted.onlyAsked() || Rels.contains(join.getRight(), Guarded::inProjection))) {
       joined = join(withStoredOuterRows(join), join.getRight());
     }
     return joined == null ? operator : withColumnsOf(join, joined);
@@ -55,7 +59,7 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
 
   /** Null if the subquery must be given the outer rows' values. */
   static @Nullable RelNode withoutCopy(Correlate join) {
-    RelNode joined = new Decorrelate(false).join(join, join.getRight());
+    RelNode joined = new Decorrelate(false, new SubQueryKeys(false)).join(join, join.getRight());
     return joined == null ? null : withColumnsOf(join, joined);
   }
 
@@ -108,11 +112,15 @@ record Decorrelate(boolean mayCopy) implements Rewrite {
       return null;
     }
     RelNode domain = OuterValues.of(sourceOf(Rels.project(left, keys)));
-    var keyed = new KeyedSubQuery(outer, values, domain);
+    var keyed = new KeyedSubQuery(outer, values, domain, wanted.onlyAsked());
     RelNode joined = keyed.join(left, keys, query, join.getJoinType());
+    if (!keyed.readsDomain()) {
+      wanted.noteAllTaken();
+      return joined;
+    }
     boolean canCopy =
         mayCopy && OpenChoices.isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
-    return canCopy || !keyed.readsDomain() ? joined : null;
+    return canCopy ? joined : null;
   }
 
   /** Leaves out the joins that only add other columns, as earlier subqueries do. */

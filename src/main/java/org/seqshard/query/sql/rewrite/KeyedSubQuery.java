@@ -42,11 +42,12 @@ final class KeyedSubQuery {
   private final RelNode domain;
   private boolean readsDomain;
 
-  /** Whether rows that no outer row asks for must be left out, since they might fail. */
+  /** Whether rows that no outer row asks for must be left out, since they might fail or not fit. */
   private boolean onlyAskedRows;
 
   /** The domain has each combination of the values once. */
-  KeyedSubQuery(OuterRow outer, List<RexNode> values, RelNode domain) {
+  KeyedSubQuery(OuterRow outer, List<RexNode> values, RelNode domain, boolean onlyAskedRows) {
+    this.onlyAskedRows = onlyAskedRows;
     this.rex = Rels.rex(domain);
     this.outer = outer;
     this.values = values;

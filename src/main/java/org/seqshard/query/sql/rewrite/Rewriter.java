@@ -24,7 +24,7 @@ import org.seqshard.query.sql.scan.Rewrite;
  *
  * @param pushdown false to give scans only what defines a search
  */
-public record Rewriter(Slots slots, boolean pushdown) {
+public record Rewriter(Slots slots, boolean pushdown, SubQueryKeys keys) {
   private static final List<RelOptRule> LOWER_FILTERS =
       List.of(
           CoreRules.FILTER_MERGE,
@@ -73,7 +73,8 @@ public record Rewriter(Slots slots, boolean pushdown) {
       RelNode part = parts.isEmpty() ? prepare(query) : slots.feeds().get(parts.size() - 1);
       RelNode filtered = withFilteredScans(part);
       // Both modes must refuse the same queries, and only one gives scans their samples.
-      RelNode checked = pushdown ? filtered : new Rewriter(slots, true).withFilteredScans(part);
+      RelNode checked =
+          pushdown ? filtered : new Rewriter(slots, true, keys).withFilteredScans(part);
       parts.add(withWiderScans(filtered));
       checks.addAll(LocusCheck.findIn(checked));
     }
@@ -90,11 +91,11 @@ public record Rewriter(Slots slots, boolean pushdown) {
             new KeepTotalRow(),
             new FeedFromSubQuery(slots),
             new RemoveSubQueries(),
-            new Decorrelate(false));
+            new Decorrelate(false, keys));
     // An outer table must have its motifs before it is copied.
     plan = lowerFilters(plan);
     if (Rels.contains(plan, Correlate.class::isInstance)) {
-      plan = lowerFilters(everywhere(plan, new Decorrelate(true)));
+      plan = lowerFilters(everywhere(plan, new Decorrelate(true, keys)));
     }
     if (!slots.feeds().contains(query)) {
       plan = ReadOnce.whereStillNeeded(plan, slots.feeds());
