@@ -27,6 +27,7 @@ import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.ScanSpec;
 import org.seqshard.query.sql.scan.ScanText;
 import org.seqshard.query.sql.scan.SmallTableRel;
+import org.seqshard.query.sql.scan.TriedRel;
 import org.seqshard.wire.Scan;
 
 /** The answer to EXPLAIN: one row a line, each operator above its inputs. */
@@ -75,6 +76,7 @@ final class Explanation implements Program {
       case Join join ->
           "Hash join (" + join.getJoinType().lowerName + ") on " + join.getCondition();
       case OnceRel once -> "Run once for all readers, as table " + once.number();
+      case TriedRel _ -> "Keep a failure until the value is read";
       case Correlate _ -> "For each row of the first input, run the second";
       case Aggregate groups ->
           "Group by "

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -114,6 +113,10 @@ class PlannerTest {
         "SELECT count(*) FROM samples s JOIN regions r USING (sample) WHERE r.name::int > 9",
         "SELECT count(*) FROM samples s LEFT JOIN regions r ON r.sample = s.sample AND r.name::int > 9 WHERE r.chrom IS NULL",
         "SELECT count(*) FROM samples s WHERE NOT EXISTS (SELECT 1 FROM regions r WHERE r.sample = s.sample AND r.name::int > 9)",
+        "SELECT CASE WHEN bases > 0 THEN (SELECT max(name::int) FROM regions) END FROM samples",
+        "SELECT count(*) FROM samples WHERE CASE WHEN bases > 0 THEN (SELECT name FROM regions) END IS NULL",
+        "SELECT CASE WHEN bases < 0 THEN 1 WHEN EXISTS (SELECT 1 FROM regions WHERE name::int > 9) THEN 2 END FROM samples",
+        "SELECT count(*) FROM regions JOIN (VALUES 'G1') v(name) USING (name) WHERE sequence_at(locus, name::int, 0) > 'A'",
         "SELECT name FROM regions GROUP BY name HAVING count(*) > 1 AND name::int > 9",
         "SELECT * FROM (SELECT name FROM regions EXCEPT SELECT 'G1') WHERE name::int > 9",
         "SELECT tag FROM samples, UNNEST(tags) t(tag) WHERE tag = 'lung' AND attributes['site']::int > 9",
@@ -170,13 +173,19 @@ class PlannerTest {
         Answers.lines(Answers.UNPUSHED, query, REFERENCE), Answers.lines(sql, query, engine));
   }
 
-  @Test
-  @ExpectedToFail
-  void subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count((SELECT max(100 / chrom_end) %s)) FROM regions r",
+        "SELECT sum((SELECT count(*) %s)) FROM regions r",
+        "SELECT sum((SELECT min(chrom_start) %s)) FROM (SELECT * FROM regions ORDER BY locus LIMIT 9) r",
+        "SELECT sum(n) FROM regions r, LATERAL (SELECT chrom_start AS n %s ORDER BY 1 LIMIT 1)"
+      })
+  void subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor(String form) {
     var sql = new Sql(Sql.Mode.CLUSTER, new MemoryBudget(500_000, 1_000_000));
     String query =
-        "SELECT count((SELECT max(100 / chrom_end) FROM matches m WHERE motif = 'N'"
-            + " AND m.sample = r.sample AND m.chrom_end = r.chrom_end)) FROM regions r";
+        form.formatted(
+            "FROM matches m WHERE motif = 'N' AND m.sample = r.sample AND m.chrom_end = r.chrom_end");
 
     assertEquals(
         Answers.lines(Answers.UNPUSHED, query, REFERENCE), Answers.lines(sql, query, engine));
@@ -356,7 +365,8 @@ class PlannerTest {
 
     assertThrows(
         SeqshardException.class,
-        () -> Plan.of(Shape.of(CENSUS.formatted("'A'", 1, "gene", "lung")), true, checkpoint));
+        () ->
+            Plan.of(Shape.of(CENSUS.formatted("'A'", 1, "gene", "lung")), true, false, checkpoint));
   }
 
   @Test

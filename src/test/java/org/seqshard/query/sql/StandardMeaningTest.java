@@ -157,11 +157,57 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT count(*) FROM regions WHERE score::int = 1 OR 2 / (score::int - 1) > 1 => 2
+          SELECT count(*) FROM regions WHERE NOT (score::int <> 1 AND 2 / (score::int - 1) > 1) => 2
+          SELECT count(*) FILTER (WHERE score::int <> 1 AND 2 / (score::int - 1) > 1) FROM regions => 1
+          SELECT sum(CASE WHEN score::int <> 1 AND 2 / (score::int - 1) > 0 THEN 1 END) FROM regions => 2
+          SELECT count(*) FROM regions r JOIN samples s ON s.sample = r.sample AND (score::int = contigs OR bases / (score::int - 1) > 20) => 2
+          """)
+  void partThatCanFailGuardsTheNext(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT CASE WHEN x <> 'NA' THEN sequence_at(locus, x::int, 0) END FROM regions JOIN v USING (sample) WHERE chrom_end <= 9 => CCGAATTCC; null
+          SELECT count(*) FROM regions WHERE chrom_start = 0 OR sequence_at(locus, 20 / chrom_start, 0) LIKE 'CCG%' => 3
+          SELECT name FROM regions JOIN (VALUES 'g2') n(name) USING (name) WHERE sequence_at(locus, 1 / chrom_start, 0) = 'CCGAATTCC' => g2
+          """)
+  void flankFailsOnlyForARowThatCounts(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT CASE WHEN bases < 0 THEN (SELECT max(name::int) FROM regions) END FROM samples => null; null
+          SELECT CASE WHEN bases > 0 THEN 1 ELSE (SELECT count(*) FROM v WHERE x::int > 1) END FROM samples => 1; 1
+          SELECT CASE WHEN (SELECT count(*) FROM v) = 1 THEN (SELECT x FROM v) ELSE 'several' END => several
+          SELECT CASE WHEN bases > 0 THEN 1 WHEN EXISTS (SELECT 1 FROM v WHERE x::int > 9) THEN 2 END FROM samples => 1; 1
+          SELECT coalesce(bases, (SELECT 1 / (count(*) - 2) FROM v)), coalesce(score, (SELECT max(x::int) FROM v WHERE x <> 'NA')) FROM samples JOIN regions USING (sample) WHERE sample = 'B' => 10 5.0
+          """)
+  void caseGuardsASubQuery(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
+  }
+
   @Test
   @ExpectedToFail
-  void caseGuardsASubQuery() {
+  void caseGuardsASubQueryThatIsGivenOuterValues() {
     KnownAnswersTest.assertBothModesGive(
-        "SELECT CASE WHEN bases < 0 THEN (SELECT max(name::int) FROM regions) END FROM samples",
+        "SELECT CASE WHEN bases < 0 THEN (SELECT max(name::int) FROM regions WHERE chrom_end < bases) END FROM samples",
         "null; null");
   }
 
@@ -521,8 +567,26 @@ class StandardMeaningTest {
           SELECT string_agg(name, '' ORDER BY chrom_end || name), count(DISTINCT sample) FROM regions => g1g3g2 2
           SELECT count(*) FROM regions WHERE chrom_start / nullif(5, 0) = chrom_start / nullif(5, 0) => 4
           SELECT count(*) FROM regions WHERE -nullif(5, 0) * chrom_end >= -nullif(5, 0) * chrom_end => 4
+          SELECT var_pop(DISTINCT chrom_start), stddev_pop(DISTINCT chrom_end) FROM regions WHERE sample = 'B' GROUP BY sample, ROLLUP(track) => 0.0 0.0; 0.0 0.0
+          SELECT sample, sample || 'x' FROM samples GROUP BY sample || 'x', ROLLUP(sample) ORDER BY 2, 1 LIMIT 2 => A Ax; null Ax
+          SELECT sum((score > 1)::int), count(CAST(score > 1 AS BIGINT)), true::int FROM regions => 2 3 1
           """)
   void validQueryIsPlanned(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT pi FROM (SELECT bases AS pi FROM samples) WHERE pi > 10 => 30
+          SELECT -bases AS pi FROM samples ORDER BY pi DESC LIMIT 1 => -10
+          SELECT count(unknown), sum(Unknown) FROM (SELECT bases AS unknown FROM samples) => 2 40
+          SELECT NOT unknown, unknown IS UNKNOWN, unknown IS NOT UNKNOWN FROM (VALUES true) t(unknown) => false false true
+          """)
+  void columnIsNotTakenForAConstant(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 

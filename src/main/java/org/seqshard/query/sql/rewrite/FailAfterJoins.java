@@ -75,7 +75,7 @@ final class FailAfterJoins {
 
   private static List<RexNode> guardedIn(RexNode condition) {
     return RelOptUtil.conjunctions(condition).stream()
-        .filter(part -> Guarded.is(part) && Harmless.canTry(part))
+        .filter(part -> Guarded.is(part) && Harmless.canWait(part))
         .toList();
   }
 

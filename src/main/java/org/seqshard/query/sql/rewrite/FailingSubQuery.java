@@ -92,14 +92,7 @@ final class FailingSubQuery {
     }
     List<RexNode> columns = new ArrayList<>(Rels.columns(join.getLeft()));
     for (RexNode value : Rels.columns(all).subList(Rels.width(rows), Rels.width(all))) {
-      columns.add(
-          oneRow
-              ? rex.makeCall(
-                  SqlStdOperatorTable.CASE,
-                  Guarded.allTrue(rex, checks),
-                  value,
-                  rex.makeNullLiteral(value.getType()))
-              : value);
+      columns.add(oneRow ? Guarded.onlyIf(rex, Guarded.allTrue(rex, checks), value) : value);
     }
     return Rels.project(all, columns);
   }

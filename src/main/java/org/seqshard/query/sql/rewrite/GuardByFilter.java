@@ -11,7 +11,6 @@ import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.seqshard.query.sql.scan.Rewrite;
 
 /**
@@ -34,12 +33,7 @@ record GuardByFilter() implements Rewrite {
         RexNode value = columns.get(operands.get(i));
         if (call.hasFilter() && Guarded.is(value)) {
           operands.set(i, columns.size());
-          columns.add(
-              rex.makeCall(
-                  SqlStdOperatorTable.CASE,
-                  columns.get(call.filterArg),
-                  value,
-                  rex.makeNullLiteral(value.getType())));
+          columns.add(Guarded.onlyIf(rex, columns.get(call.filterArg), value));
         }
       }
       calls.add(call.withArgList(operands));

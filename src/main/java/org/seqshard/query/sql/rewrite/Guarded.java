@@ -84,7 +84,13 @@ public final class Guarded {
     return rex.makeCall(SqlStdOperatorTable.IS_NOT_FALSE, rex.makeCall(Functions.RAISE, failure));
   }
 
-  static RexNode orAnything(RexBuilder rex, RexNode value) {
+  /** The value, worked out only after the check, or else NULL. */
+  static RexNode onlyIf(RexBuilder rex, RexNode check, RexNode value) {
+    return rex.makeCall(
+        SqlStdOperatorTable.CASE, check, value, rex.makeNullLiteral(value.getType()));
+  }
+
+  public static RexNode orAnything(RexBuilder rex, RexNode value) {
     return rex.makeCall(Functions.OR_ANYTHING, value);
   }
 

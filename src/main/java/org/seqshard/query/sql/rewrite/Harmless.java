@@ -95,6 +95,19 @@ final class Harmless {
     return NEVER_TRIED.stream().allMatch(part -> RexUtil.findOperatorCall(part, condition) == null);
   }
 
+  /**
+   * Whether the condition may be tried once more to find its failure. That fetches its letters
+   * twice, which is worth it only for a flank that can fail.
+   */
+  static boolean canWait(RexNode condition) {
+    if (!(condition instanceof RexCall call)) {
+      return true;
+    }
+    boolean flanked = call.getOperator().equals(Functions.SEQUENCE_AT) && Guarded.is(call);
+    return (flanked || !NEVER_TRIED.contains(call.getOperator()))
+        && call.getOperands().stream().allMatch(Harmless::canWait);
+  }
+
   private static boolean cannotFail(RelNode rows, RexCall call) {
     List<RexNode> operands = call.getOperands();
     if (call.isA(KINDS) || OPERATORS.contains(call.getOperator()) || RexUtil.isConstant(call)) {

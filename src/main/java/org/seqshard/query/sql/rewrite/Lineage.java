@@ -20,6 +20,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.SmallTableRel;
+import org.seqshard.query.sql.scan.TriedRel;
 import org.seqshard.query.sql.scan.Types;
 import org.seqshard.wire.Field;
 
@@ -55,6 +56,8 @@ record Lineage(RelNode operator, int column) {
       case Project project -> read(project, project.getProjects().get(column));
       case HepRelVertex vertex -> List.of(new Lineage(vertex.getCurrentRel(), column));
       case Filter _, Sort _, OnceRel _, Join _, Correlate _ -> List.of(ofInputs(operator, column));
+      case TriedRel tried when column < Rels.width(tried.getInput()) ->
+          List.of(ofInputs(tried, column));
       case Aggregate groups when column < groups.getGroupCount() ->
           List.of(ofInputs(groups, groups.getGroupSet().nth(column)));
       case SetOp set -> set.getInputs().stream().map(input -> new Lineage(input, column)).toList();

@@ -10,6 +10,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.CorrelationId;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.Sort;
@@ -27,10 +29,12 @@ import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.tools.RelBuilder;
+import org.apache.calcite.util.Util;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.scan.Rewrite;
+import org.seqshard.query.sql.scan.TriedRel;
 
 /**
  * Replaces the subqueries in expressions by columns that it joins to some rows. Each subquery is
@@ -44,6 +48,9 @@ final class SubQueryJoiner extends RexShuttle {
   private final OuterRow outer;
   private final int firstColumn;
   private RelNode rows;
+
+  /** Whether the expression being visited is one that a CASE may leave out. */
+  private boolean inBranch;
 
   /** The rows hold the outer row's columns from {@code firstColumn} on. */
   SubQueryJoiner(RelNode rows, OuterRow outer, int firstColumn) {
@@ -82,6 +89,18 @@ final class SubQueryJoiner extends RexShuttle {
             witnesses(test),
             UnaryOperator.identity());
     return true;
+  }
+
+  @Override
+  public RexNode visitCall(RexCall call) {
+    if (inBranch || !call.isA(SqlKind.CASE) || RexUtil.SubQueryFinder.find(call) == null) {
+      return super.visitCall(call);
+    }
+    List<RexNode> operands = new ArrayList<>(List.of(call.getOperands().getFirst().accept(this)));
+    inBranch = true;
+    operands.addAll(apply(Util.skip(call.getOperands())));
+    inBranch = false;
+    return call.clone(call.getType(), operands);
   }
 
   @Override
@@ -262,13 +281,35 @@ final class SubQueryJoiner extends RexShuttle {
             Rewrite.inAllOf(
                 query.apply(row),
                 outer.replacingColumns(rex, column -> row.get(column - firstColumn))));
-    rows = Decorrelate.correlate(rows, right, id, type);
+    boolean waits =
+        inBranch && !Rels.isCorrelated(right) && Rels.contains(right, SubQueryJoiner::canFail);
+    rows = Decorrelate.correlate(rows, waits ? new TriedRel(right) : right, id, type);
     if (Rels.size(rows) > MAX_OPERATORS) {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
           "The subqueries make a plan of over %,d steps. Nest fewer, or use EXISTS."
               .formatted(MAX_OPERATORS));
     }
-    return Rels.columns(rows).subList(width, Rels.width(rows));
+    List<RexNode> added = Rels.columns(rows).subList(width, Rels.width(rows));
+    if (!waits) {
+      return added;
+    }
+    return Util.skipLast(added).stream()
+        .map(value -> Guarded.onlyIf(rex, Guarded.raise(rex, added.getLast()), value))
+        .toList();
+  }
+
+  private static boolean canFail(RelNode operator) {
+    List<RexNode> expressions =
+        switch (operator) {
+          case Project project -> project.getProjects();
+          case Filter filter -> List.of(filter.getCondition());
+          case Join join -> List.of(join.getCondition());
+          default -> List.of();
+        };
+    return expressions.stream()
+        .anyMatch(
+            part ->
+                Guarded.is(part) || RexUtil.findOperatorCall(Functions.AT_MOST_ONE, part) != null);
   }
 }

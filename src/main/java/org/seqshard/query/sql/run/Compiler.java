@@ -45,6 +45,7 @@ import org.seqshard.query.sql.scan.ScanRel;
 import org.seqshard.query.sql.scan.ScanSpec;
 import org.seqshard.query.sql.scan.SmallTable;
 import org.seqshard.query.sql.scan.SmallTableRel;
+import org.seqshard.query.sql.scan.TriedRel;
 
 /** Picks Calcite's implementation of each operator, and puts a {@link Guard} before it. */
 public final class Compiler {
@@ -106,6 +107,7 @@ public final class Compiler {
           StepRel.after(
               passing(inputs.getFirst()),
               new StoredRows(once.number(), once.getRowType().getFieldCount()));
+      case TriedRel tried -> StepRel.trying(tried, inputs.getFirst());
       case Sort sort -> sort(sort, inputs.getFirst());
       // With no keys this is a nested loop that reads its right input once, which Calcite's is not.
       case Join join ->

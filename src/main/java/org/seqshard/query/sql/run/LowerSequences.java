@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.run;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.seqshard.query.sql.language.Functions;
+import org.seqshard.query.sql.rewrite.Guarded;
 import org.seqshard.query.sql.rewrite.Rels;
 import org.seqshard.query.sql.scan.Rewrite;
 
@@ -58,7 +60,7 @@ final class LowerSequences implements Rewrite {
       input = Rels.filter(input, conjuncts(filter, false));
     }
     for (RexCall call : calls) {
-      input = new Fetch(Rels.append(input, List.of(stretch(Rels.rex(input), call))));
+      input = new Fetch(Rels.append(input, List.of(expectedStretch(Rels.rex(input), call))));
     }
     return operator instanceof Filter filter
         ? Rels.project(Rels.filter(input, conjuncts(filter, true)), Rels.columns(filter))
@@ -71,6 +73,15 @@ final class LowerSequences implements Rewrite {
             part ->
                 withSequences == (RexUtil.findOperatorCall(Functions.SEQUENCE_AT, part) != null))
         .toList();
+  }
+
+  /** A flank must fail only if the call is made, which a CASE or another condition may prevent. */
+  private static RexNode expectedStretch(RexBuilder rex, RexCall call) {
+    List<RexNode> operands = new ArrayList<>(call.getOperands());
+    operands
+        .subList(1, operands.size())
+        .replaceAll(flank -> Guarded.is(flank) ? Guarded.orAnything(rex, flank) : flank);
+    return stretch(rex, call.clone(call.getType(), operands));
   }
 
   /** The call's locus with its flanks. */

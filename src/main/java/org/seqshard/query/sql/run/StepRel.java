@@ -11,6 +11,7 @@ import org.apache.calcite.adapter.enumerable.PhysType;
 import org.apache.calcite.adapter.enumerable.PhysTypeImpl;
 import org.apache.calcite.linq4j.Enumerable;
 import org.apache.calcite.linq4j.Linq4j;
+import org.apache.calcite.linq4j.function.Function0;
 import org.apache.calcite.linq4j.tree.BlockBuilder;
 import org.apache.calcite.linq4j.tree.Expression;
 import org.apache.calcite.linq4j.tree.Expressions;
@@ -18,6 +19,7 @@ import org.apache.calcite.linq4j.tree.Types;
 import org.apache.calcite.rel.AbstractRelNode;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelWriter;
+import org.seqshard.query.sql.scan.TriedRel;
 
 /** Generates the call to a {@link Step}. */
 final class StepRel extends AbstractRelNode implements EnumerableRel {
@@ -36,6 +38,10 @@ final class StepRel extends AbstractRelNode implements EnumerableRel {
 
   static StepRel insteadOf(RelNode leaf, Step step) {
     return new StepRel(leaf, step, List.of());
+  }
+
+  static StepRel trying(TriedRel tried, RelNode input) {
+    return new StepRel(tried, new TriedRow(input.getRowType().getFieldCount()), List.of(input));
   }
 
   static StepRel after(RelNode input, Step step) {
@@ -62,7 +68,15 @@ final class StepRel extends AbstractRelNode implements EnumerableRel {
     if (!inputs.isEmpty()) {
       Result child =
           implementor.visitChild(this, 0, (EnumerableRel) inputs.getFirst(), Prefer.ARRAY);
-      input = child.physType.convertTo(code.append("input", child.block), type.getFormat());
+      JavaRowFormat format = JavaRowFormat.ARRAY.optimize(inputs.getFirst().getRowType());
+      BlockBuilder source = step instanceof TriedRow ? new BlockBuilder() : code;
+      input = child.physType.convertTo(source.append("input", child.block), format);
+      if (step instanceof TriedRow) {
+        source.add(Expressions.return_(null, input));
+        input =
+            Expressions.call(
+                TriedRow.class, "deferred", Expressions.lambda(Function0.class, source.toBlock()));
+      }
     }
     code.add(Expressions.call(implementor.stash(step, Step.class), BIND, DataContext.ROOT, input));
     return implementor.result(type, code.toBlock());
