@@ -152,6 +152,7 @@ class StandardMeaningTest {
           SELECT (SELECT max(x::int) FROM v JOIN regions g ON g.sample = v.sample AND x::int > 1 WHERE v.sample = r.sample) FROM regions r WHERE name = 'g1' => 5
           SELECT count(l.x) FROM regions r LEFT JOIN LATERAL (SELECT x, x::int AS n FROM v WHERE v.sample = r.sample) l ON true => 4
           SELECT n FROM regions r, LATERAL (SELECT x::int AS n FROM v WHERE v.sample = r.sample ORDER BY 1 LIMIT 1) WHERE name = 'g1' => 5
+          SELECT name FROM regions r WHERE name = 'g1' AND EXISTS (SELECT count(*) FROM v WHERE v.sample = r.sample AND x::int > 1 HAVING count(*) > 0) => g1
           """)
   void rowThatIsDroppedDoesNotFail(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
@@ -201,6 +202,15 @@ class StandardMeaningTest {
           """)
   void caseGuardsASubQuery(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
+  }
+
+  @Test
+  @ExpectedToFail
+  void joinGuardsItsOwnKey() {
+    KnownAnswersTest.assertBothModesGive(
+        WITH_A_VALUE_THAT_FAILS
+            + "SELECT name FROM regions r JOIN v ON v.sample = r.sample AND x::int = r.chrom_start + 4 WHERE name = 'g2'",
+        "g2");
   }
 
   @Test

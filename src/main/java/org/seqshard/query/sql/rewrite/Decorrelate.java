@@ -118,9 +118,18 @@ record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
       wanted.noteAllTaken();
       return joined;
     }
-    boolean canCopy =
-        mayCopy && OpenChoices.isRepeatable(domain) && Rels.size(joined) <= MAX_COPYING_OPERATORS;
-    return canCopy ? joined : null;
+    if (!mayCopy
+        || !OpenChoices.isRepeatable(domain)
+        || Rels.size(joined) > MAX_COPYING_OPERATORS) {
+      return null;
+    }
+    if (!Rels.contains(query, Guarded::inFilter)) {
+      return joined;
+    }
+    // The values are listed anyway, so a join with them can guard the subquery's conditions.
+    RelNode guarded =
+        new KeyedSubQuery(outer, values, domain, true).join(left, keys, query, join.getJoinType());
+    return Rels.size(guarded) > MAX_COPYING_OPERATORS ? joined : guarded;
   }
 
   /** Leaves out the joins that only add other columns, as earlier subqueries do. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
@@ -51,6 +52,11 @@ public final class Guarded {
   static boolean inProjection(RelNode operator) {
     return operator instanceof Project project
         && project.getProjects().stream().anyMatch(Guarded::is);
+  }
+
+  /** Whether the operator is a filter that tests one. */
+  static boolean inFilter(RelNode operator) {
+    return operator instanceof Filter filter && is(filter.getCondition());
   }
 
   /** Whether the expression is one, and no part of what defines a search, which a scan must get. */
