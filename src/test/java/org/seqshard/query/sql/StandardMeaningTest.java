@@ -580,6 +580,7 @@ class StandardMeaningTest {
           SELECT var_pop(DISTINCT chrom_start), stddev_pop(DISTINCT chrom_end) FROM regions WHERE sample = 'B' GROUP BY sample, ROLLUP(track) => 0.0 0.0; 0.0 0.0
           SELECT sample, sample || 'x' FROM samples GROUP BY sample || 'x', ROLLUP(sample) ORDER BY 2, 1 LIMIT 2 => A Ax; null Ax
           SELECT sum((score > 1)::int), count(CAST(score > 1 AS BIGINT)), true::int FROM regions => 2 3 1
+          SELECT count(*) FILTER (WHERE NOT ((CASE WHEN concat(name, 'a') = nullif('x', 'x') THEN chrom END >= nullif('A', 'x') OR score > 1) AND chrom_end > 4)) FROM regions => 1
           """)
   void validQueryIsPlanned(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -631,6 +632,7 @@ class StandardMeaningTest {
           SELECT (SELECT t.x + y + n FROM (SELECT t.x * 2 AS x) t, LATERAL (SELECT t.x * 100 AS y) u) FROM (VALUES (1, 7)) t(n, x) => 1415
           SELECT (SELECT y + n FROM (VALUES 9) t(x), (SELECT t.x AS y) u) FROM (VALUES (1, 7)) t(n, x) => 8
           SELECT (SELECT count(*) + n FROM samples t, UNNEST(t.tags) u) FROM (SELECT 10 AS n, tags FROM samples) t => 13; 13
+          SELECT (SELECT count(y) FROM (VALUES 9) u(y) JOIN regions t ON y <= chrom_end) FROM (VALUES 99) t(y) => 3
           """)
   void innerTableHidesNoOuterColumn(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);

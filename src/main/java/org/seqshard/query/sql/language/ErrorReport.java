@@ -80,10 +80,12 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
             : SLOT.matcher(message).replaceAll("...") + (message.endsWith(".") ? "" : "."));
   }
 
-  /** Calcite names the table of a column that stands alone, and then finds an inner one. */
-  boolean isOfHiddenTable(CalciteContextException e) {
+  /** Calcite names the table of a column that stands alone, and may confuse two of one name. */
+  boolean mayBeOfHiddenTable(CalciteContextException e) {
     String before = shape.form().text().substring(0, offset(e.getPosLine(), e.getPosColumn()));
-    return messageOf(e).contains("' not found in table '") && !before.stripTrailing().endsWith(".");
+    return messageOf(e).endsWith("is ambiguous")
+        || (messageOf(e).contains("' not found in table '")
+            && !before.stripTrailing().endsWith("."));
   }
 
   private static String messageOf(CalciteContextException e) {

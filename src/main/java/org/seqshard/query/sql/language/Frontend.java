@@ -88,7 +88,7 @@ public final class Frontend {
       }
       throw errors.of(e);
     } catch (CalciteContextException e) {
-      if (errors.isOfHiddenTable(e) && retries.add(Retry.INNER_NAMES)) {
+      if (errors.mayBeOfHiddenTable(e) && retries.add(Retry.INNER_NAMES)) {
         return analyze(shape, metadata, checkpoint, retries);
       }
       throw errors.of(e);
