@@ -14,6 +14,7 @@ import org.seqshard.query.sql.rewrite.RefuseUnpushed;
 import org.seqshard.query.sql.rewrite.Rewriter;
 import org.seqshard.query.sql.rewrite.Slots;
 import org.seqshard.query.sql.rewrite.SubQueryKeys;
+import org.seqshard.query.sql.rewrite.SubQueryKeys.Choice;
 import org.seqshard.query.sql.run.Compiler;
 import org.seqshard.query.sql.run.Execution;
 import org.seqshard.query.sql.run.Program;
@@ -26,7 +27,7 @@ import org.seqshard.query.sql.shape.SourceMap;
 /**
  * All that the queries of one shape have in common. It depends on no dataset and no value.
  *
- * @param takesAllKeys see {@link SubQueryKeys}
+ * @param otherKeys with which to plan again if this needs too much memory
  */
 record Plan(
     List<Heading> headings,
@@ -35,13 +36,13 @@ record Plan(
     List<Program> feeds,
     List<ScanSpec> scans,
     Program program,
-    boolean takesAllKeys) {
+    List<Choice> otherKeys) {
 
-  static Plan of(Shape shape, boolean pushdown, boolean onlyAskedKeys, Runnable checkpoint) {
+  static Plan of(Shape shape, boolean pushdown, Choice choice, Runnable checkpoint) {
     Statement statement = Frontend.analyze(shape, Metadata::new, checkpoint);
     var slots = new Slots(statement.operators().getCluster(), shape.values().size());
     List<NameCheck> checks = NameCheck.findIn(statement, slots);
-    var keys = new SubQueryKeys(onlyAskedKeys);
+    var keys = new SubQueryKeys(choice);
     Rewriter.Rewritten rewritten =
         new Rewriter(slots, pushdown, keys).rewrite(statement.operators());
     List<RelNode> parts = rewritten.parts();
@@ -58,7 +59,7 @@ record Plan(
         statement.explain()
             ? new Explanation(main, feeds, shape.values().size())
             : Compiler.compile(main),
-        keys.tookAll());
+        keys.others());
   }
 
   private static List<ScanSpec> scansOf(RelNode operator) {

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.seqshard.common.Cancellation;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.MemoryBudget;
@@ -13,6 +14,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.Result;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.LocusEngine;
+import org.seqshard.query.sql.rewrite.SubQueryKeys.Choice;
 import org.seqshard.query.sql.run.Execution;
 import org.seqshard.query.sql.shape.Shape;
 
@@ -42,7 +44,7 @@ public final class Sql {
           "SELECT s.sample, count(m.motif) AS hits FROM samples s LEFT JOIN matches m"
               + " ON m.sample = s.sample AND m.motif IN ('A') GROUP BY s.sample ORDER BY hits DESC");
 
-  private record PlanKey(Shape.Form form, boolean onlyAskedKeys) {}
+  private record PlanKey(Shape.Form form, Choice keys) {}
 
   private final Mode mode;
   private final MemoryBudget budget;
@@ -81,7 +83,7 @@ public final class Sql {
               .formatted(Query.MAX_CHARS, Query.MAX_MOTIFS));
     }
     Shape shape = Shape.of(query.text());
-    Plan plan = plan(shape, false, cancellation, becomeHeavy);
+    Plan plan = plan(shape, Choice.USUAL, cancellation, becomeHeavy);
     List<List<String>> motifRows =
         Lists.transform(query.motifs(), motif -> List.of(motif.name(), motif.letters()));
     Function<Plan, RowSource> start =
@@ -91,13 +93,14 @@ public final class Sql {
                   shape.values(), chosen.feeds(), motifRows, engine, cancellation, budget);
           return new Answer(execution, () -> chosen.open(execution, shape.source()));
         };
-    return new Result(
-        plan.headings(),
-        plan.takesAllKeys()
-            ? new SecondTry(
-                () -> start.apply(plan),
-                () -> start.apply(plan(shape, true, cancellation, becomeHeavy)))
-            : start.apply(plan));
+    Supplier<RowSource> rows = () -> start.apply(plan);
+    for (Choice keys : plan.otherKeys()) {
+      Supplier<RowSource> first = rows;
+      rows =
+          () ->
+              new SecondTry(first, () -> start.apply(plan(shape, keys, cancellation, becomeHeavy)));
+    }
+    return new Result(plan.headings(), rows.get());
   }
 
   /** Loads Calcite and plans the usual queries, so that the first user does not wait for it. */
@@ -106,16 +109,15 @@ public final class Sql {
   }
 
   Plan plan(Shape shape, Cancellation cancellation) {
-    return plan(shape, false, cancellation, () -> {});
+    return plan(shape, Choice.USUAL, cancellation, () -> {});
   }
 
-  private Plan plan(
-      Shape shape, boolean onlyAskedKeys, Cancellation cancellation, Runnable becomeHeavy) {
+  private Plan plan(Shape shape, Choice keys, Cancellation cancellation, Runnable becomeHeavy) {
     try {
       return plans
-          .get(new PlanKey(shape.form(), onlyAskedKeys), _ -> new LazyPlan())
+          .get(new PlanKey(shape.form(), keys), _ -> new LazyPlan())
           .get(
-              checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, onlyAskedKeys, checkpoint),
+              checkpoint -> Plan.of(shape, mode == Mode.CLUSTER, keys, checkpoint),
               cancellation,
               becomeHeavy);
     } catch (RuntimeException | AssertionError | StackOverflowError e) {

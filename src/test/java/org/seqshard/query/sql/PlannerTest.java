@@ -31,6 +31,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.columns.Column;
 import org.seqshard.common.columns.RowSource;
 import org.seqshard.common.engine.Dataset;
+import org.seqshard.query.sql.rewrite.SubQueryKeys.Choice;
 import org.seqshard.query.sql.scan.ScanText;
 import org.seqshard.query.sql.shape.Shape;
 import org.seqshard.tools.reference.Reference;
@@ -157,6 +158,9 @@ class PlannerTest {
   @ValueSource(
       strings = {
         "SELECT count((SELECT max(score::int) %s)) FROM %s",
+        "SELECT count((SELECT max(score::int) %s AND r.name IN (SELECT name FROM regions))) FROM %s",
+        "SELECT count((SELECT max(x::int) FROM (SELECT score AS x %s ORDER BY 1 LIMIT 2))) FROM %s",
+        "SELECT sum(n + e) FROM (SELECT * FROM %2$s) m, LATERAL (SELECT score::int AS n, chrom_end AS e %1$s)",
         "SELECT sum((SELECT min(100 / chrom_end) %s)) FROM (SELECT * FROM %s LIMIT 99999) m",
         "SELECT count(*) FROM %2$s AND 9 IN (SELECT score::int %1$s)",
         "SELECT count(*) FROM %2$s AND (9 < ANY (SELECT score::int + 1 %1$s))",
@@ -366,7 +370,11 @@ class PlannerTest {
     assertThrows(
         SeqshardException.class,
         () ->
-            Plan.of(Shape.of(CENSUS.formatted("'A'", 1, "gene", "lung")), true, false, checkpoint));
+            Plan.of(
+                Shape.of(CENSUS.formatted("'A'", 1, "gene", "lung")),
+                true,
+                Choice.USUAL,
+                checkpoint));
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.rewrite.SubQueryKeys.Choice;
 import org.seqshard.query.sql.scan.OnceRel;
 import org.seqshard.query.sql.scan.Rewrite;
 
@@ -43,15 +44,15 @@ record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
       // Like outer rows, the subquery's own must have their conditions before they are copied.
       return operator;
     }
-    RelNode joined = mayCopy && !wanted.onlyAsked() ? failing.joined() : null;
+    RelNode joined = mayCopy && !wanted.are(Choice.ASKED) ? failing.joined() : null;
     if (joined == null || Rels.size(joined) > MAX_COPYING_OPERATORS) {
       joined = join(join, join.getRight());
     } else {
-      wanted.noteAllTaken();
+      wanted.noteOther(Choice.ASKED);
     }
     if (joined == null
         && mayCopy
-        && (wanted.onlyAsked() || Rels.contains(join.getRight(), Guarded::inProjection))) {
+        && (wanted.are(Choice.ASKED) || Rels.contains(join.getRight(), Guarded::inProjection))) {
       joined = join(withStoredOuterRows(join), join.getRight());
     }
     return joined == null ? operator : withColumnsOf(join, joined);
@@ -59,7 +60,8 @@ record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
 
   /** Null if the subquery must be given the outer rows' values. */
   static @Nullable RelNode withoutCopy(Correlate join) {
-    RelNode joined = new Decorrelate(false, new SubQueryKeys(false)).join(join, join.getRight());
+    RelNode joined =
+        new Decorrelate(false, new SubQueryKeys(Choice.USUAL)).join(join, join.getRight());
     return joined == null ? null : withColumnsOf(join, joined);
   }
 
@@ -112,10 +114,10 @@ record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
       return null;
     }
     RelNode domain = OuterValues.of(sourceOf(Rels.project(left, keys)));
-    var keyed = new KeyedSubQuery(outer, values, domain, wanted.onlyAsked());
+    var keyed = new KeyedSubQuery(outer, values, domain, wanted);
     RelNode joined = keyed.join(left, keys, query, join.getJoinType());
     if (!keyed.readsDomain()) {
-      wanted.noteAllTaken();
+      wanted.noteOther(Choice.ASKED);
       return joined;
     }
     if (!mayCopy
@@ -123,12 +125,16 @@ record Decorrelate(boolean mayCopy, SubQueryKeys wanted) implements Rewrite {
         || Rels.size(joined) > MAX_COPYING_OPERATORS) {
       return null;
     }
-    if (!Rels.contains(query, Guarded::inFilter)) {
+    if (Rels.contains(query, Guarded::inProjection)) {
+      wanted.noteOther(Choice.ALL);
+    }
+    if (wanted.are(Choice.ALL) || !Rels.contains(query, Guarded::inFilter)) {
       return joined;
     }
     // The values are listed anyway, so a join with them can guard the subquery's conditions.
     RelNode guarded =
-        new KeyedSubQuery(outer, values, domain, true).join(left, keys, query, join.getJoinType());
+        new KeyedSubQuery(outer, values, domain, new SubQueryKeys(Choice.ASKED))
+            .join(left, keys, query, join.getJoinType());
     return Rels.size(guarded) > MAX_COPYING_OPERATORS ? joined : guarded;
   }
 

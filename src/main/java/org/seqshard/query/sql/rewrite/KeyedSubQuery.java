@@ -29,6 +29,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.tools.RelBuilder;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
+import org.seqshard.query.sql.rewrite.SubQueryKeys.Choice;
 
 /**
  * Runs a correlated subquery for all outer rows at once, after Neumann and Kemper, "Unnesting
@@ -40,14 +41,16 @@ final class KeyedSubQuery {
   private final OuterRow outer;
   private final List<RexNode> values;
   private final RelNode domain;
+  private final boolean guardsValues;
   private boolean readsDomain;
 
   /** Whether rows that no outer row asks for must be left out, since they might fail or not fit. */
   private boolean onlyAskedRows;
 
   /** The domain has each combination of the values once. */
-  KeyedSubQuery(OuterRow outer, List<RexNode> values, RelNode domain, boolean onlyAskedRows) {
-    this.onlyAskedRows = onlyAskedRows;
+  KeyedSubQuery(OuterRow outer, List<RexNode> values, RelNode domain, SubQueryKeys wanted) {
+    this.onlyAskedRows = wanted.are(Choice.ASKED);
+    this.guardsValues = !wanted.are(Choice.ALL);
     this.rex = Rels.rex(domain);
     this.outer = outer;
     this.values = values;
@@ -151,7 +154,7 @@ final class KeyedSubQuery {
   }
 
   private RelNode keyed(Project project) {
-    onlyAskedRows |= Guarded.inProjection(project);
+    onlyAskedRows |= guardsValues && Guarded.inProjection(project);
     RelNode input = keyed(project.getInput());
     List<RexNode> key = keyOf(input);
     var withinKey =

@@ -1,27 +1,40 @@
 package org.seqshard.query.sql.rewrite;
 
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * The keys for which a plan works out its correlated subqueries: all that their own tables have, or
  * those that the outer rows ask for. Either may be the fewer, and a plan knows no table's size.
  */
 public final class SubQueryKeys {
-  private final boolean onlyAsked;
-  private boolean tookAll;
-
-  public SubQueryKeys(boolean onlyAsked) {
-    this.onlyAsked = onlyAsked;
+  /** All give the same rows, if they give any. */
+  public enum Choice {
+    /** All keys where that can fail for none, and else those asked for. */
+    USUAL,
+    ASKED,
+    /** May fail for a key that no outer row asks for. */
+    ALL
   }
 
-  boolean onlyAsked() {
-    return onlyAsked;
+  private final Choice choice;
+  private final Set<Choice> others = EnumSet.noneOf(Choice.class);
+
+  public SubQueryKeys(Choice choice) {
+    this.choice = choice;
   }
 
-  void noteAllTaken() {
-    tookAll = true;
+  boolean are(Choice some) {
+    return choice == some;
   }
 
-  /** Whether a plan for only the keys that are asked for would differ. */
-  public boolean tookAll() {
-    return tookAll;
+  void noteOther(Choice other) {
+    others.add(other);
+  }
+
+  /** The choices that would make another plan. */
+  public List<Choice> others() {
+    return List.copyOf(others);
   }
 }
