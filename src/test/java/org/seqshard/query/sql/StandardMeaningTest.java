@@ -249,6 +249,17 @@ class StandardMeaningTest {
             Answers.UNPUSHED, query.formatted("JOIN samples s USING (sample)"), reference));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"class", "sample id", "a.b", "x; int y", "a\\u0022b", "1st", "größe"})
+  void nameIsNoPartOfGeneratedCode(String name) {
+    String query =
+        ("SELECT (SELECT name FROM regions WHERE sample = \"%1$s\" ORDER BY abs(chrom_start - n) LIMIT 1),"
+                + " length('%1$s') FROM (VALUES ('A', 19), ('A', 0)) t(\"%1$s\", n)")
+            .formatted(name);
+
+    KnownAnswersTest.assertBothModesGive(query, "g1 %1$d; g3 %1$d".formatted(name.length()));
+  }
+
   /** In t, a is text that was made of a number in some rows. */
   @ParameterizedTest
   @ValueSource(

@@ -2,7 +2,10 @@ package org.seqshard.query.sql.language;
 
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.jdbc.JavaRecordType;
 import org.apache.calcite.jdbc.JavaTypeFactoryImpl;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.type.SqlTypeMappingRule;
 import org.apache.calcite.sql.type.SqlTypeUtil;
@@ -46,6 +49,11 @@ final class TypeFactory extends JavaTypeFactoryImpl {
     if (SqlTypeUtil.isNull(type)) {
       // Calcite's Void can be neither grouped nor sorted.
       return String.class;
+    }
+    if (type.isStruct() && !(type instanceof JavaRecordType)) {
+      // Calcite would write the query's names into Java source, as the fields of a row's class.
+      List<String> names = IntStream.range(0, type.getFieldCount()).mapToObj(i -> "f" + i).toList();
+      return super.getJavaClass(createStructType(RelOptUtil.getFieldTypeList(type), names));
     }
     return !(type instanceof JavaType) && Types.isLocus(type)
         ? Locus.class
