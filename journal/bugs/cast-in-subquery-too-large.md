@@ -1,8 +1,8 @@
 # A correlated subquery that selects a cast is refused over many outer rows
 
-**State:** partly fixed
+**State:** fixed
 
-**Test:** `PlannerTest.subQueryThatCanFailHoldsNoOuterRows`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`, `PostgresAgreesTest.noAnswerRestsOnAFailure`
+**Test:** `PlannerTest.subQueryThatCanFailHoldsNoOuterRows`, `PlannerTest.subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`, `PostgresAgreesTest.noAnswerRestsOnAFailure`
 
 An independent model-run tester of the fixes found it; 0.2.0 answers in a second. `SELECT name, (SELECT max(score::int) FROM regions b WHERE b.sample = a.sample AND b.name = a.name AND b.score > 998) FROM regions a LIMIT 3` got `TOO_LARGE` with 2 million regions, and passed with 1 million or without the cast.
 
@@ -16,6 +16,12 @@ An independent model-run tester of the fixes found it; 0.2.0 answers in a second
 
 **Regressions.** An independent model-run tester of the fixes found the split too broad. Its search for failures saw rows that the subquery's own joins drop, raised for a `LATERAL` column that nothing reads, passed for a second reader of a search, and hid the motifs that a subquery names. A subquery is now split only if it has no join or set operation, gives one column or totals, and names no motifs, and only for values that read no motif or mismatches. The others go the former way. Seven cases in `StandardMeaningTest` failed before that.
 
-**Left.** The outer rows' keys are still held for those others, for a cast of the rows of an inner `LIMIT`, and if the outer rows themselves depend on a further outer row. A `LATERAL` of several totals fails if one of them does, even one that nothing reads.
+**Second fix.** The split moved the limit: a split subquery groups its whole table by its keys, so 20 outer rows over 1.2 million keys got `TOO_LARGE`, as they do in 0.2.0 and without the cast. Subqueries that are not split still held the outer rows' keys. A plan is made without the tables' sizes, so it cannot choose. Now `SecondTry` runs the query again with the other choice of `SubQueryKeys`, if it gets `TOO_LARGE` before its first row. A query that fits runs as before. Four cases with few outer rows and three with many failed without it.
 
-`PlannerTest.subQueryGroupsOnlyTheRowsThatFewOuterRowsAskFor` is expected to fail. A split subquery groups its whole table by its keys, so 20 outer rows over 1.2 million keys get `TOO_LARGE`. So it is in 0.2.0, and without the cast; the former way answered. A plan is made without the tables' sizes, so it cannot choose between the two.
+**Tried and dropped.** A filter on the subquery's rows by the outer keys, used only if those are few, was only thought through. It would read the outer rows twice in every query.
+
+**Checked.** Generated queries seldom run out of memory, so builds that always make each other choice were compared with PostgreSQL; [the planner's journal](../planner.md) has the counts.
+
+**Cost.** A query that fits in no way takes two or three tries to say so.
+
+**Left.** If both sides have too many keys, or a row has already been sent, the query is refused, as the manual's limit on memory says. The try with all keys fails if a value fails for any of them. A `LATERAL` of several totals fails if one of them does, even one that nothing reads.

@@ -1,7 +1,7 @@
 # A condition that can fail is tried before the join that would guard it
 
 **State:** partly fixed
-**Test:** `StandardMeaningTest.joinGuardsACondition`, `StandardMeaningTest.rowThatIsDroppedDoesNotFail`, `PostgresAgreesTest.noAnswerRestsOnAFailure`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`
+**Test:** `StandardMeaningTest.joinGuardsACondition`, `StandardMeaningTest.rowThatIsDroppedDoesNotFail`, `StandardMeaningTest.caseGuardsASubQuery`, `StandardMeaningTest.flankFailsOnlyForARowThatCounts`, `StandardMeaningTest.partThatCanFailGuardsTheNext`, `PostgresAgreesTest.noAnswerRestsOnAFailure`, `PlannerTest.conditionThatFailsForARowThatCountsIsAnError`
 
 **Found by.** The model that fixed `tagged-spreads-over-join`, trying guarded queries by hand.
 
@@ -30,6 +30,28 @@
 
 Below a locus join, a cast or division of the sample's name now keeps a sum of lengths or overlaps from running on the shards.
 
+**Third fix.** The 14 cases for these gaps all failed before.
+
+| gap | now |
+| --- | --- |
+| an uncorrelated subquery in a `CASE` or `coalesce` branch that is not taken, also one with several rows | `TriedRel` keeps its failure, which is raised where the value is read |
+| the flanks of `sequence_at` | fetching ahead takes 0 for a flank that fails, and below a join the condition waits as others do, which fetches its letters twice |
+| `n::int = 0 OR 2 / n::int > 1`, and the like under `NOT`, `WHEN` and `FILTER` | up to 16 such parts are tried in turn |
+| the `WHERE` of a correlated subquery that needs the outer values for another part | it is joined to those values, which guard it |
+
+The first `TriedRel` caught nothing, since Calcite's code works a total out before it is asked for the row.
+
+**The generated divisions.** Of 1,500 queries with unguarded divisions on seed 11320, 30 failed that PostgreSQL answered. Two were mended by trying parts in turn. The other 28 were cut down to the divisions that fail, and set beside PostgreSQL's `EXPLAIN ANALYZE`.
+
+| queries | why PostgreSQL answers | ours |
+| --- | --- | --- |
+| 20 | it never ran some part of its plan, mostly for an empty input | not traced further; some are joins' keys |
+| 2 | `ALL` stops at the first row that decides | no guard is passed |
+| 2 | it drops the select list of `EXISTS (SELECT DISTINCT …)` | no guard is passed |
+| 1 | it tries an outer query's division before an inner one's | no guard is passed |
+| 2 | the division is not its hash key | a join's key, see below |
+| 1 | it tries the tie to the outer row first | our rewrite; the last gap above |
+
 **Where SQL leaves the order open.** A join's key is worked out for all rows of its table, to be hashed. PostgreSQL 15.18 fails in the same way:
 
 ```sql
@@ -42,4 +64,7 @@ SELECT count(*) FROM a JOIN b ON a.k = b.k AND b.x::int = a.n;
 
 It also fails for `a LEFT JOIN b ON a.k = b.k AND b.x::int > 1` and for `GROUP BY x HAVING min(k) = 'A' AND x::int > 1`, which seqshard answers.
 
-**Left.** `StandardMeaningTest.caseGuardsASubQuery` is expected to fail: unless it is tied to its outer row by `=` alone, a subquery runs though its branch of a `CASE` is not taken. PostgreSQL answers that. The flanks of `sequence_at` are worked out before any join. Of 1,000 generated queries with unguarded divisions, 21 failed that PostgreSQL answered, having tried their parts in another order; they were not traced one by one. Each is an error, never a wrong answer.
+**Left.** Two tests in `StandardMeaningTest` are expected to fail. Each shows an error, never a wrong answer.
+
+- `joinGuardsItsOwnKey`. A key that is not hashed makes a join by sample and position compare all pairs of a sample. Doing so only after a failure would turn each true failure from a quick error into a possible timeout.
+- `caseGuardsASubQueryThatIsGivenOuterValues`. Such a subquery runs once for all outer rows, so a caught failure cannot be laid to one of them. Leaving the rows of other branches out of its outer values does not help, since a part that reads no outer value still runs. An `IN (SELECT …)` in a branch is such a subquery too.

@@ -13,4 +13,4 @@
 
 **Result.** The case fails without the fix.
 
-**Left.** `g.sample <> p.sample` by itself in such a subquery moves into the copy, and may still be refused.
+**Second fix.** `g.sample <> p.sample` by itself in such a subquery moved into the copy, below its grouping, and was still refused: 4 of 20,000 generated queries. `OuterValues` now marks the copy, and loci that are compared within it are not checked, since the rows themselves are. Two new cases failed without it, and the four queries now give PostgreSQL's answer.

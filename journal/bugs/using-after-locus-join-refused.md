@@ -8,7 +8,7 @@ An independent model-run tester of the fixes found it; 0.2.0 answers rightly. It
 
 **Cause.** [The fix of `USING` after a comma](comma-before-using.md) refuses a column that two tables on one side may differ in. `SharedColumns` did not know that these three joins tie the samples.
 
-**Fix.** `EqualColumns` knows them, any comparison of a distance, `overlap_length(…) > n`, rows and `IS NOT DISTINCT FROM`, in `ON` or in `WHERE`. Eleven of the test's first twelve cases failed without it; `IS TRUE` around a tie was added later.
+**Fix.** `EqualColumns` knows them, any comparison of a distance, `overlap_length(…) > n`, rows and `IS NOT DISTINCT FROM`, in `ON` or in `WHERE`. Eleven of the test's first twelve cases failed without it; `IS TRUE` around a tie was added later, and its case failed when that change was taken out again.
 
 **The opposite mistake.** Any `=` that read two loci counted as a tie, as did `distance(a.locus, 'gene') = distance(b.locus, 'gene')`. `USING` then took the first table's sample in silence. That is refused now.
 
