@@ -27,6 +27,8 @@ final class LogSegments {
   static boolean read(List<Path> files, Consumer<LogEntryProto> reader) throws IOException {
     List<LogSegmentPath> segments =
         files.stream()
+            // Ratis deletes an empty open segment as it matches it. A voter may have just made it.
+            .filter(file -> file.toFile().length() > 0)
             .map(LogSegmentPath::matchLogSegment)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))

@@ -42,6 +42,17 @@ class SeatFoldersTest {
             _ -> Uncheck.run(() -> Files.write(segment, two, StandardOpenOption.WRITE))));
   }
 
+  /** As it is just after a running voter has made it. */
+  @Test
+  void lookForPurgedRecordsLeavesAnEmptySegmentInPlace(@TempDir Path root) throws IOException {
+    Path log = Files.createDirectories(root.resolve("1-1/group/current"));
+    Path segment = Files.createFile(log.resolve("log_inprogress_1"));
+
+    assertFalse(new SeatFolders(root).holdRecordsBefore(7));
+
+    assertTrue(Files.exists(segment));
+  }
+
   @Test
   void lookForPurgedRecordsMakesNoCopyOfTheCatalog(@TempDir Path root) throws IOException {
     var image = LedgerImage.newBuilder();
