@@ -72,7 +72,7 @@ public final class Loads implements AutoCloseable {
   private final Chores chores = new Chores(Chores.STEADY_CLOCK);
   private final Stalls stalls;
   private final Exports exports;
-  private final UploadQueue uploadQueue = new UploadQueue();
+  private final UploadQueue uploadQueue;
   private final SecondCopies seconds;
   private final Staging staging;
   private final TemplateExchange templates;
@@ -99,7 +99,8 @@ public final class Loads implements AutoCloseable {
     this.stalls = calls.stalls();
     this.exports = new Exports(catalog, parts, scratch);
     var guide = new SharedGuide(catalog, calls);
-    this.seconds = new SecondCopies(catalog, calls, uploads, parts, scratch);
+    this.uploadQueue = new UploadQueue(store::keptFreeBytes);
+    this.seconds = new SecondCopies(catalog, calls, uploads, parts, scratch, uploadQueue);
     this.staging = new Staging(catalog, guide, uploads, seconds, parts, scratch, uploadQueue);
     this.templates = new TemplateExchange(catalog, uploads.templates(), seconds, uploadQueue);
     this.builds = new BuildRunner(catalog, calls);

@@ -1,5 +1,6 @@
 package org.seqshard.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -99,6 +100,7 @@ class SmallDiskTest {
     leaveFree(12 << 20);
 
     assertRefusedForRoom("/v1/restore", backup.toByteArray());
+    assertRefusedForRoom("/v1/uploads/genome", ">chr1\nACGT\n".getBytes(UTF_8));
     var lostLines = Pattern.compile("(?m)^seqshard_audit_lost_lines_total [1-9]").asPredicate();
     assertTrue(
         Patience.await(HUNG, () -> lostLines.test(client.send(Call.get("/metrics")).text())));

@@ -118,6 +118,10 @@ public final class FileStore {
     keptFree = bytes;
   }
 
+  public long keptFreeBytes() {
+    return keptFree.getAsLong();
+  }
+
   public Path folder() {
     return folder;
   }

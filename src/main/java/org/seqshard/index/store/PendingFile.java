@@ -74,6 +74,8 @@ public final class PendingFile implements AutoCloseable {
         channel.force(true);
         requireRoomLeft(name);
         durable.expect(name);
+      } else {
+        requireRoomLeft(name);
       }
       Files.move(path, folder.resolve(name), ATOMIC_MOVE);
       if (durable != null) {
@@ -89,8 +91,9 @@ public final class PendingFile implements AutoCloseable {
 
   /** A file that takes the place of its damaged copy needs none. */
   private void requireRoomLeft(String name) throws IOException {
-    if (!Files.exists(folder.resolve(name))) {
-      Disk.requireFree(folder, keptFree.getAsLong());
+    long kept = keptFree.getAsLong();
+    if (kept > 0 && !Files.exists(folder.resolve(name))) {
+      Disk.requireFree(folder, kept);
     }
   }
 

@@ -51,6 +51,7 @@ public final class SecondCopies implements AutoCloseable {
   private final Uploads uploads;
   private final Parts parts;
   private final Path scratch;
+  private final UploadQueue queue;
   private final Queue<Upload> waiting = new ConcurrentLinkedQueue<>();
   private final Cache<String, SeqshardException> failing =
       Caffeine.newBuilder().expireAfterWrite(PAUSE_AFTER_FAILURE).build();
@@ -58,7 +59,13 @@ public final class SecondCopies implements AutoCloseable {
   private final AtomicInteger arrivingTemplates = new AtomicInteger();
 
   public SecondCopies(
-      Catalog catalog, NodeCalls calls, Uploads uploads, Parts parts, Path scratch) {
+      Catalog catalog,
+      NodeCalls calls,
+      Uploads uploads,
+      Parts parts,
+      Path scratch,
+      UploadQueue queue) {
+    this.queue = queue;
     this.catalog = catalog;
     this.calls = calls;
     this.uploads = uploads;
@@ -206,7 +213,7 @@ public final class SecondCopies implements AutoCloseable {
   }
 
   private Workspace write(MemorySegment whole, String name, Path folder) {
-    var workspace = Workspace.within(folder);
+    var workspace = queue.workspaceIn(folder);
     try (PendingFile file = workspace.store().receive()) {
       file.write(whole);
       if (!file.publish().equals(name)) {

@@ -3,6 +3,7 @@ package org.seqshard.ingest.upload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import org.seqshard.common.BulkMemory;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -18,6 +19,18 @@ public final class UploadQueue implements AutoCloseable {
 
   private final Workers workers = new Workers("upload", AT_ONCE);
   private final Semaphore places = new Semaphore(AT_ONCE + MOST_WAITING);
+  private final LongSupplier keptFree;
+
+  /** Uploads may stay for hours, so like stored files they leave so many bytes of the disk free. */
+  public UploadQueue(LongSupplier keptFree) {
+    this.keptFree = keptFree;
+  }
+
+  Workspace workspaceIn(Path folder) {
+    var workspace = Workspace.within(folder);
+    workspace.store().keepFree(keptFree);
+    return workspace;
+  }
 
   interface Work<T> {
     T run(Workspace workspace) throws IOException;
@@ -37,7 +50,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private <T> T inWorkspace(Path folder, Work<T> work) throws IOException {
-    var workspace = Workspace.within(folder);
+    var workspace = workspaceIn(folder);
     try {
       return BulkMemory.OF_HEAP.once(() -> work.run(workspace));
     } catch (IOException | RuntimeException | Error e) {
