@@ -18,7 +18,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogWeight;
-import org.seqshard.cluster.catalog.KeptFiles;
 import org.seqshard.cluster.catalog.node.ClusterCatalog;
 import org.seqshard.cluster.net.Authority;
 import org.seqshard.cluster.net.OwnDisk;
@@ -162,7 +161,7 @@ public final class Node implements Closeable {
                 new PurgeRoutes(loads, changes).routes(),
                 new NameRoutes(catalog).routes(),
                 new VersionRoutes(catalog).routes(),
-                new ClusterRoutes(catalog, activities, KeptFiles.following(catalog)).routes(),
+                new ClusterRoutes(catalog, activities).routes(),
                 new RunningQueryRoutes(catalog, activities).routes(),
                 new MonitorRoutes(catalog, () -> serving, disk, meters).routes(),
                 new UpkeepRoutes(

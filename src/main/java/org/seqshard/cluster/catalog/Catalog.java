@@ -50,6 +50,9 @@ public interface Catalog {
   /** Who may have the files of a range of an earlier state: its replicas then, and later ones. */
   List<String> holdersOf(Range earlier);
 
+  /** Whether this state still names every file that the states from that index on have named. */
+  boolean keepsFilesSince(long index, CatalogState state);
+
   /** Whether this node leads the voters. Two may think so for a moment, so it is only a hint. */
   boolean isLeader();
 

@@ -19,19 +19,39 @@ public final class FormerReplicas {
 
   private @Nullable CatalogState last;
 
+  /** No range has lost a file since this index. */
+  private long keptSinceIndex = Long.MAX_VALUE;
+
   /** Forgets what no work of this node can ask for, given the oldest index that it holds. */
   public synchronized void follow(CatalogState state, long oldestHeld) {
     if (last != null && !last.ranges().equals(state.ranges())) {
       for (Range old : last.ranges()) {
-        if (!KeptFiles.isKept(old, state)) {
+        if (!isKept(old, state)) {
           losses.put(old.getId(), new Loss(state.index(), old.getReplicasList()));
+          keptSinceIndex = state.index();
         }
       }
+    }
+    // A state that was skipped may have had files of its own.
+    if (last == null || state.index() != last.index() + 1) {
+      keptSinceIndex = state.index();
     }
     last = state;
     while (!losses.isEmpty() && losses.values().getFirst().index <= oldestHeld) {
       losses.values().removeFirst();
     }
+  }
+
+  private static boolean isKept(Range old, CatalogState state) {
+    return state
+        .range(old.getId())
+        .filter(now -> now.getFilesList().containsAll(old.getFilesList()))
+        .isPresent();
+  }
+
+  /** See {@link Catalog#keepsFilesSince}. */
+  public synchronized boolean keepsFilesSince(long index, CatalogState state) {
+    return keptSinceIndex <= index && last != null && state.index() <= last.index();
   }
 
   /** Its replicas in its own state, at each later loss of files, and now. */

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.CatalogState;
-import org.seqshard.cluster.catalog.KeptFiles;
 import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.cluster.net.Timing;
 import org.seqshard.cluster.replica.Placement;
@@ -23,7 +22,7 @@ import org.seqshard.wire.DrainNode;
 import org.seqshard.wire.NodeRecord;
 
 /** The cluster's nodes and ranges. */
-public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles keptFiles) {
+public record ClusterRoutes(Catalog catalog, Activities activities) {
   /**
    * How far a node's drain had come at an index of the catalog.
    *
@@ -143,7 +142,7 @@ public record ClusterRoutes(Catalog catalog, Activities activities, KeptFiles ke
             catalog.oldestIndexInUse(),
             state.build().filter(this::goesOn).map(BuildRecord::getWork).orElse(Long.MAX_VALUE));
     // A build may also have left its work on the node.
-    boolean othersCanDoWithout = keptFiles.coverAllSince(oldest, state) && !state.head().hasBuild();
+    boolean othersCanDoWithout = catalog.keepsFilesSince(oldest, state) && !state.head().hasBuild();
     if (empty) {
       long own = activities.oldestIndexAt(node);
       oldest = othersCanDoWithout ? own : Math.min(own, oldest);

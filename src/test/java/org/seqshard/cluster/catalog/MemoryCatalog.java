@@ -119,6 +119,11 @@ public final class MemoryCatalog {
     }
 
     @Override
+    public boolean keepsFilesSince(long index, CatalogState later) {
+      return formerReplicas.keepsFilesSince(index, later);
+    }
+
+    @Override
     public CatalogState current() {
       Optional.ofNullable(pauses.get(node)).ifPresent(CompletableFuture::join);
       return state();

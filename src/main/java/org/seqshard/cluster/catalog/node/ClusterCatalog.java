@@ -331,6 +331,11 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public boolean keepsFilesSince(long index, CatalogState state) {
+    return formerReplicas.keepsFilesSince(index, state);
+  }
+
+  @Override
   public boolean isLeader() {
     return voter.leads();
   }
