@@ -540,6 +540,8 @@ class StandardMeaningTest {
           SELECT position('G' IN ('ACGT')), position('[' IN ('ACGT')) => 3 0
           SELECT (SELECT max(r.score) FROM samples WHERE sample = 'A') FROM regions r => 3.0
           SELECT DISTINCT coalesce(a.n, b.n) FROM (SELECT count(*) AS n FROM samples) a FULL JOIN (SELECT count(*) AS n FROM samples) b ON a.n < b.n => 2
+          SELECT log10(bases * 100) = 3, -log10(0.01) = 2, floor(log10(1000000)) FROM samples WHERE sample = 'B' => true true 6.0
+          SELECT log2(536870912) = 29, log2(0.125) = -3, log2(bases - 10) FROM samples WHERE sample = 'B' => true true null
           """)
   void functionsHoldAtTheEdges(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);

@@ -128,6 +128,12 @@ final class LowerStandardCalls extends RexShuttle {
         || call.getOperator().equals(Functions.REMAINDER)) {
       return number(call, isReal(call) ? "modReal" : "modInteger", operands);
     }
+    if (call.getOperator().equals(SqlStdOperatorTable.LOG10)) {
+      return number(call, "log10", operands);
+    }
+    if (call.getOperator().equals(SqlLibraryOperators.LOG2)) {
+      return number(call, "log2", operands);
+    }
     if (!SqlTypeUtil.isIntType(call.getType())) {
       return call;
     }

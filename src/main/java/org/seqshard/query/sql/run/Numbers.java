@@ -2,6 +2,7 @@ package org.seqshard.query.sql.run;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 
@@ -30,6 +31,25 @@ public final class Numbers {
 
   private static BigDecimal rounded(BigDecimal value, long places) {
     return value.setScale(Math.clamp(places, -MAX_PLACES, MAX_PLACES), RoundingMode.HALF_UP);
+  }
+
+  /** Calcite divides two logarithms, which makes 2.9999999999999996 of 1000. */
+  public static double log10(double value) {
+    if (value <= 0) {
+      throw new SeqshardException(
+          ErrorCode.BAD_QUERY, "Cannot take logarithm of zero or negative number.");
+    }
+    return StrictMath.log10(value);
+  }
+
+  /** Exact for a power of two. */
+  public static @Nullable Double log2(double value) {
+    if (value <= 0) {
+      return null;
+    }
+    double quotient = Math.log(value) / Math.log(2);
+    double whole = Math.rint(quotient);
+    return Math.scalb(1.0, (int) whole) == value ? whole : quotient;
   }
 
   public static long modInteger(long value, long divisor) {
