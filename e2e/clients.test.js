@@ -116,6 +116,12 @@ for (const [program, recipe] of CLIENTS) {
   });
 }
 
+test("the R recipe takes a query as lines", async () => {
+  const [program, recipe] = CLIENTS[1];
+
+  assert.equal(await succeed(program, [recipe, "SELECT 1 -- é", "+ 1 AS n"], cluster), "n\n2\n");
+});
+
 test("an empty SEQSHARD_CA counts as none, and certificates are still checked", async () => {
   const [key, cert] = ["key.pem", "cert.pem"].map((name) => join(scratch, name));
   const options = ["-x509", "-nodes", "-subj", "/CN=stranger", "-keyout", key, "-out", cert];

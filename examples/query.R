@@ -27,8 +27,8 @@ query <- function(sql) {
   url <- sub("/+$", "", trimws(sub(",.*", "", Sys.getenv("SEQSHARD_URL"))))
   if (!startsWith(tolower(url), "https:")) .require_node(url)
   # With no locale, R would write each byte of a letter such as alpha as <ce>.
-  if (Encoding(sql) == "unknown" && validUTF8(sql)) Encoding(sql) <- "UTF-8"
-  request <- curl::new_handle(copypostfields = charToRaw(enc2utf8(sql)))
+  Encoding(sql) <- ifelse(Encoding(sql) == "unknown" & validUTF8(sql), "UTF-8", Encoding(sql))
+  request <- curl::new_handle(copypostfields = charToRaw(paste(enc2utf8(sql), collapse = "\n")))
   curl::handle_setheaders(request, Authorization = paste("Bearer", Sys.getenv("SEQSHARD_TOKEN")))
   if (nzchar(Sys.getenv("SEQSHARD_CA"))) curl::handle_setopt(request, cainfo = Sys.getenv("SEQSHARD_CA"))
   answer <- .answer(paste0(url, "/v1/query?format=json"), request)
