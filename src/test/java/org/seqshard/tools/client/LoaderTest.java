@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,9 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -57,6 +60,7 @@ class LoaderTest {
   private final Queue<Fault> trackFaults = new ConcurrentLinkedQueue<>();
   private final Queue<Fault> templateFaults = new ConcurrentLinkedQueue<>();
   private final List<String> templates = new CopyOnWriteArrayList<>();
+  private final Set<ByteBuffer> madeTemplates = new CopyOnWriteArraySet<>();
   private final AtomicLong sentBytes = new AtomicLong();
   private final AtomicLong emptyUploads = new AtomicLong();
   private final List<String> discarded = new CopyOnWriteArrayList<>();
@@ -107,7 +111,10 @@ class LoaderTest {
       }
       case "/v1/uploads/template", "/v1/uploads/template-copy" -> {
         templates.add(String.valueOf(exchange.getRequestURI().getQuery()));
-        lastTemplate = body.length > 0 ? body : lastTemplate;
+        if (body.length > 0) {
+          lastTemplate = body;
+          madeTemplates.add(ByteBuffer.wrap(body));
+        }
         replyUnless(templateFaults.poll(), exchange, new TemplateReceipt("t", 3));
       }
       case "/v1/uploads/templates" ->
@@ -393,7 +400,8 @@ class LoaderTest {
     load(Duration.ofMinutes(5), genomes(0, 12, false));
 
     assertEquals(12, uploads.size());
-    assertTrue(templates.size() <= 3, templates::toString);
+    assertTrue(madeTemplates.size() <= 2, templates::toString);
+    assertTrue(templates.size() <= madeTemplates.size() * nodes.size(), templates::toString);
   }
 
   @Test
