@@ -56,7 +56,9 @@ public record Purge(
     }
     List<String> problems;
     try {
-      problems = sweep(catalog.current(), waitSeconds, true);
+      var task =
+          SweepTask.newBuilder().setPurge(true).setErased(outcome.getEndedVersionsCount() > 0);
+      problems = sweep(catalog.current(), waitSeconds, task);
     } catch (SeqshardException e) {
       // A failure would say that nothing was changed.
       problems = List.of("The nodes could not be checked. " + e.getMessage());
@@ -78,7 +80,7 @@ public record Purge(
               + unpurged
               + ".");
     }
-    problems.addAll(sweep(state, waitSeconds, false));
+    problems.addAll(sweep(state, waitSeconds, SweepTask.newBuilder()));
     return new PurgeReport(state.version(), List.of(), problems);
   }
 
@@ -186,13 +188,8 @@ public record Purge(
   }
 
   /** Returns what still stands in the way. */
-  private List<String> sweep(CatalogState state, int waitSeconds, boolean purge) {
-    var task =
-        SweepTask.newBuilder()
-            .setWaitSeconds(waitSeconds)
-            .setIndex(state.index())
-            .setPurge(purge)
-            .build();
+  private List<String> sweep(CatalogState state, int waitSeconds, SweepTask.Builder kind) {
+    var task = kind.setWaitSeconds(waitSeconds).setIndex(state.index()).build();
     return InParallel.sideBySide(List.copyOf(state.nodes().keySet()), node -> sweep(node, task))
         .stream()
         .flatMap(Optional::stream)

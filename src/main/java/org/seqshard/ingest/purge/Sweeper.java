@@ -56,7 +56,8 @@ public final class Sweeper {
           .flatMap(range -> range.getFilesList().stream())
           .forEach(file -> old.remove(file.getName()));
       boolean records = catalog.holdsPurgedRecords();
-      if ((old.isEmpty() && !records) || waited >= task.getWaitSeconds()) {
+      boolean clean = old.isEmpty() && !records && !(earlierWork && task.getErased());
+      if (clean || waited >= task.getWaitSeconds()) {
         store.awaitUnmapped();
         String[] setAside = store.setAsideFolder().toFile().list();
         int left = old.size() + (setAside == null ? 0 : setAside.length);

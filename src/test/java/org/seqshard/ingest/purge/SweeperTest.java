@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.cluster.catalog.StateHold;
@@ -27,11 +29,12 @@ import org.seqshard.wire.SweepTask;
 class SweeperTest {
   @TempDir Path folder;
 
-  @Test
-  void fileOfAMergeThatSpansThePurgeIsWaitedFor() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fileOfWorkThatSpansThePurgeIsWaitedFor(boolean hasFiles) {
     var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
     var store = FileStore.scratch(folder.resolve("files"));
-    String input = write(store, 1);
+    List<String> inputs = hasFiles ? List.of(write(store, 1)) : List.of();
     Catalog real = catalog.at("a");
     StateHold merge = real.hold();
     long purge = catalog.submit(Command.newBuilder().setRaiseFence(1)).orThrow().index();
@@ -44,12 +47,13 @@ class SweeperTest {
               if (method.getName().equals("holdsPurgedRecords") && merging.getAndSet(false)) {
                 write(store, 2);
                 merge.close();
-                store.delete(input);
+                inputs.forEach(store::delete);
               }
               return method.invoke(real, arguments);
             });
 
-    var task = SweepTask.newBuilder().setIndex(purge).setWaitSeconds(1).build();
+    var task =
+        SweepTask.newBuilder().setIndex(purge).setWaitSeconds(1).setErased(!hasFiles).build();
 
     assertEquals(1, new Sweeper(view, store, () -> {}).run(task).getOldFiles());
   }
