@@ -15,6 +15,18 @@ public final class Patience {
     boolean holds() throws E;
   }
 
+  /** The same, but the time starts again whenever there is a sign of progress. */
+  public static <E extends Exception> boolean await(
+      Duration limit, Condition<E> condition, Condition<E> progress) throws E {
+    Condition<E> either = () -> condition.holds() || progress.holds();
+    while (await(limit, either)) {
+      if (await(Duration.ofMillis(LONGEST_PAUSE_MILLIS), condition)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the condition came to hold in time. Polling adds about a twentieth to the wait. */
   public static <E extends Exception> boolean await(Duration limit, Condition<E> condition)
       throws E {

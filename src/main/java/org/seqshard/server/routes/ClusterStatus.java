@@ -31,6 +31,8 @@ public record ClusterStatus(
     List<Range> ranges,
     List<Task> tasks,
     List<String> problems) {
+  public static final String MIGRATING =
+      "No query is answered until the files of an earlier release are rewritten.";
 
   public record Node(
       String name,
@@ -109,7 +111,7 @@ public record ClusterStatus(
         .filter(voter -> !state.nodes().containsKey(voter))
         .forEach(voter -> problems.add("Voter " + voter + " has moved, and is not yet replaced."));
     if (state.awaitsMigration()) {
-      problems.add("No query is answered until the files of an earlier release are rewritten.");
+      problems.add(MIGRATING);
     }
     reports.forEach(
         (node, report) ->

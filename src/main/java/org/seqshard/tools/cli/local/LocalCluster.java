@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,8 @@ public final class LocalCluster implements AutoCloseable {
           // A hundred JVMs that start at once starve the nodes that they are to join.
           int wave = Math.max(4, CORES / 2);
           if (started.size() >= wave) {
-            await(started.get(started.size() - wave), layout, readiness::listens, recover);
+            await(
+                started.get(started.size() - wave), layout, readiness, Readiness::listens, recover);
           }
           start(node, layout, founding(node, layout, settings));
           started.add(node);
@@ -68,15 +69,15 @@ public final class LocalCluster implements AutoCloseable {
       }
       for (NodeProcess last : recovering) {
         recover(last, nodes, layout, readiness, founding(last, layout, settings));
-        await(last, layout, readiness::serves, true);
+        await(last, layout, readiness, Readiness::serves, true);
         if (last.running().isPresent()) {
           break;
         }
       }
-      await(nodes.getFirst(), layout, readiness::serves, false);
+      await(nodes.getFirst(), layout, readiness, Readiness::serves, false);
       folder.save(layout.asFounded());
       for (NodeProcess node : nodes) {
-        await(node, layout, readiness::serves, false);
+        await(node, layout, readiness, Readiness::serves, false);
       }
     }
   }
@@ -112,7 +113,7 @@ public final class LocalCluster implements AutoCloseable {
     more.add("--recover");
     for (NodeProcess other : nodes) {
       if (!other.equals(last)) {
-        await(other, layout, readiness::listens, true);
+        await(other, layout, readiness, Readiness::listens, true);
         more.add("--join=" + layout.addresses(other.index()).name());
       }
     }
@@ -178,10 +179,18 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static void await(
-      NodeProcess node, LocalLayout layout, Predicate<URI> stage, boolean mayStop)
+      NodeProcess node,
+      LocalLayout layout,
+      Readiness readiness,
+      BiPredicate<Readiness, URI> stage,
+      boolean mayStop)
       throws IOException {
     URI url = layout.addresses(node.index()).url();
-    boolean reached = Patience.await(STARTING, () -> stage.test(url) || node.running().isEmpty());
+    boolean reached =
+        Patience.await(
+            STARTING,
+            () -> stage.test(readiness, url) || node.running().isEmpty(),
+            () -> readiness.migrates(url));
     if (!reached || (!mayStop && node.running().isEmpty())) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
@@ -248,7 +257,7 @@ public final class LocalCluster implements AutoCloseable {
           stop(List.of(node));
           Ports.requireFree(layout.addresses(node.index()).peerPort());
           start(node, layout, List.of());
-          await(node, layout, new Readiness(client)::serves, false);
+          await(node, layout, new Readiness(client), Readiness::serves, false);
           afterEach.accept(node.index());
         }
       }
