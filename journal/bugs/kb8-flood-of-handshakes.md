@@ -1,7 +1,7 @@
 # A flood of new TLS connections fails other users' queries
 
-**State:** partly fixed
-**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`; expected to fail: `HandshakeFloodTest.connectionIsNotBuriedByAFloodFromItsOwnAddress`
+**State:** fixed
+**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`
 
 The fault harness found it, and its rule was then eased. With the rule back and nodes pinned to a core each, it showed in the first run.
 
@@ -35,8 +35,18 @@ Without the gate, its test saw 272 handshakes at once. Without the client's part
 
 ## Cost
 
-Other users wait longer than with the gate alone, since the flood's queries now get in. Under a flood the oldest connections of its address are served last.
+Other users wait longer than with the gate alone, since the flood's queries now get in.
+
+## A flood from one's own address
+
+That fix left a client at the flood's own address, as behind one proxy, to be buried by a burst that followed it. If its health check was buried too, it gave up on the node after 5 s. And an upload's connection was not tried again at the same node.
+
+- Every fourth turn of an address goes to its oldest connection. So a connection waits for at most four turns for itself and each one ahead of it, whatever follows.
+- The node refuses at once, without a turn, whatever does not begin like TLS. A client whose health check has gone unanswered for 2 s sends one such byte. The refusal shows that the node runs, and no flood of handshakes can bury it. A dead or paused node still costs 5 s.
+- Uploads connect again like other calls. The JDK reads no body before it has a connection.
+
+The three tests for this failed before, two of them with "Cannot connect".
 
 ## What is left
 
-Before a handshake nothing but the address tells users apart. A client at the flood's own address, as behind one proxy, can be buried by a burst that follows it. If it has no open connection and its health check is buried too, it gives up on that node after 5 s. An upload's connection is not tried again at the same node.
+Before a handshake nothing but the address tells users apart, so such a client still shares the flood's delay. One that connects only once, with a short limit, can time out.

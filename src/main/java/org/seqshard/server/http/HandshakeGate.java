@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * turn is held while a client is awaited.
  */
 final class HandshakeGate extends SSLSocketFactory {
+  private static final int HANDSHAKE_RECORD = 22;
+
+  /** The fatal TLS alert {@code unexpected_message}. */
+  private static final byte[] ALERT = {21, 3, 3, 0, 2, 2, 10};
+
   private static final int HELLO_BYTES = 4 << 10;
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
 
@@ -40,6 +45,11 @@ final class HandshakeGate extends SSLSocketFactory {
       throws IOException {
     int first = socket.getInputStream().read();
     if (first < 0) {
+      throw new EOFException();
+    }
+    if (first != HANDSHAKE_RECORD) {
+      // Without a turn, so that a client can always tell a crowded node from a paused one.
+      socket.getOutputStream().write(ALERT);
       throw new EOFException();
     }
     turns.ask(socket.getInetAddress()).join();

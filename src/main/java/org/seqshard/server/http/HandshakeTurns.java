@@ -10,12 +10,23 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The order in which new connections are let in. Addresses take turns, so that one machine's flood
  * holds up no other. An address's newest connection goes first, since its client is the likeliest
- * to be still waiting, and the least likely to belong to a burst. Thread-safe.
+ * to be still waiting, and the least likely to belong to a burst. But every fourth turn goes to its
+ * oldest, so that no flood which follows a connection can bury it. Thread-safe.
  */
 final class HandshakeTurns {
-  private final SequencedMap<InetAddress, Deque<CompletableFuture<Void>>> waiting =
-      new LinkedHashMap<>();
+  private static final int OLDEST_EVERY = 4;
+
+  private final SequencedMap<InetAddress, Line> waiting = new LinkedHashMap<>();
   private int free;
+
+  private static final class Line {
+    final Deque<CompletableFuture<Void>> turns = new ArrayDeque<>();
+    private int served;
+
+    CompletableFuture<Void> next() {
+      return ++served % OLDEST_EVERY == 0 ? turns.removeFirst() : turns.removeLast();
+    }
+  }
 
   HandshakeTurns(int turns) {
     free = turns;
@@ -28,7 +39,7 @@ final class HandshakeTurns {
       free--;
       turn.complete(null);
     } else {
-      waiting.computeIfAbsent(client, _ -> new ArrayDeque<>()).push(turn);
+      waiting.computeIfAbsent(client, _ -> new Line()).turns.add(turn);
     }
     return turn;
   }
@@ -39,8 +50,8 @@ final class HandshakeTurns {
       free++;
       return;
     }
-    next.getValue().pop().complete(null);
-    if (!next.getValue().isEmpty()) {
+    next.getValue().next().complete(null);
+    if (!next.getValue().turns.isEmpty()) {
       waiting.putLast(next.getKey(), next.getValue());
     }
   }

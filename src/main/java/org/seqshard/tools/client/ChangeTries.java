@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.seqshard.common.api.Versions;
 final class ChangeTries {
   /** Each is sent the whole change, which may be a backup. */
   private static final int MOST_FULL_NODES = 4;
+
+  /** So many are asked, since one may be down. */
+  private static final int OTHERS_ASKED = 2;
 
   private final Transport transport;
   private final List<URI> nodes;
@@ -87,7 +91,7 @@ final class ChangeTries {
       named = change.with("change_id", UUID.randomUUID()).with("since_index", index);
     }
     try {
-      return transport.send(node, named, patience).json(reply);
+      return transport.send(node, named, patience, () -> isCutOff(node)).json(reply);
     } catch (Transport.NotSent e) {
       throw e;
     } catch (Transport.Refusal e) {
@@ -101,6 +105,25 @@ final class ChangeTries {
       // Any other failure is that of a body which could not be read, and so did not arrive.
       inDoubt |= e.code().httpStatus() >= 500;
       throw e;
+    }
+  }
+
+  /** Such a node goes on trying for 40 s, which is right only if no other can do better. */
+  private boolean isCutOff(URI node) {
+    return nodes.size() > 1
+        && whyUnready(node).equals(Optional.of(ErrorCode.NO_QUORUM))
+        && nodes.stream()
+            .filter(other -> !other.equals(node))
+            .limit(OTHERS_ASKED)
+            .anyMatch(other -> whyUnready(other).isEmpty());
+  }
+
+  private Optional<ErrorCode> whyUnready(URI node) {
+    try {
+      var _ = transport.send(node, Call.get("/ready"), SilenceWatch.SHORT).bytes();
+      return Optional.empty();
+    } catch (SeqshardException e) {
+      return Optional.of(e.code());
     }
   }
 

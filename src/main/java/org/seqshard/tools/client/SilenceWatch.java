@@ -52,6 +52,7 @@ final class SilenceWatch implements AutoCloseable {
   private final Set<Limit> limits = ConcurrentHashMap.newKeySet();
   private final Map<URI, Stopwatch> sinceHeard = new ConcurrentHashMap<>();
   private final Set<URI> beingChecked = ConcurrentHashMap.newKeySet();
+  private final Set<URI> beingKnockedAt = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
 
@@ -143,8 +144,33 @@ final class SilenceWatch implements AutoCloseable {
         wait.giveUp.run();
       } else if (ticks > 0 && beingChecked.add(wait.node)) {
         check(wait.node);
+      } else if (ticks >= SHORT.dividedBy(TICK)
+          && wait.node.getScheme().equals("https")
+          && beingKnockedAt.add(wait.node)) {
+        Thread.startVirtualThread(() -> knock(wait.node));
       }
     }
+  }
+
+  /** A health check may wait behind a flood of handshakes. What is not TLS is refused at once. */
+  private void knock(URI node) {
+    try (var socket = new Socket()) {
+      connect(socket, node);
+      socket.setSoTimeout((int) SHORT.toMillis());
+      socket.getOutputStream().write(0);
+      if (socket.getInputStream().read() >= 0) {
+        heard(node);
+      }
+    } catch (IOException _) {
+      // Then the node stays unheard.
+    } finally {
+      beingKnockedAt.remove(node);
+    }
+  }
+
+  private static void connect(Socket socket, URI node) throws IOException {
+    socket.connect(
+        new InetSocketAddress(node.getHost(), Client.port(node)), (int) SHORT.toMillis());
   }
 
   private void check(URI node) {
@@ -185,8 +211,7 @@ final class SilenceWatch implements AutoCloseable {
    */
   private static boolean refuses(URI node) {
     try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(node.getHost(), Client.port(node)), (int) SHORT.toMillis());
+      connect(socket, node);
       return false;
     } catch (IOException e) {
       return e instanceof ConnectException;

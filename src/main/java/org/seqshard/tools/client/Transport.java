@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.commons.io.IOUtils;
@@ -76,20 +77,28 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  /** Without TLS, only a listener that has proved itself gets a call, and never the token. */
   Answer send(URI node, Call call, Duration patience) {
+    return send(node, call, patience, () -> false);
+  }
+
+  /**
+   * Without TLS, only a listener that has proved itself gets a call, and never the token.
+   *
+   * @param inVain asked now and then during a long call: whether another node would do better
+   */
+  Answer send(URI node, Call call, Duration patience, BooleanSupplier inVain) {
     if (OPEN_TO_ALL.contains(call.target())) {
-      return outlastCrowd(node, call, null, patience);
+      return outlastCrowd(node, call, null, patience, inVain);
     }
     if (node.getScheme().equals("https")) {
-      return outlastCrowd(node, call, credentials.token(), patience);
+      return outlastCrowd(node, call, credentials.token(), patience, inVain);
     }
     Ticket kept = tickets.get(node);
     Ticket ticket = kept == null ? greet(node, patience) : kept;
     for (int tried = 1; ; tried++) {
       tickets.put(node, ticket);
       try {
-        return send(node, call, ticket.bearer(), patience);
+        return send(node, call, ticket.bearer(), patience, inVain);
       } catch (SeqshardException e) {
         if (e.code() == ErrorCode.UNAUTHENTICATED || e.code() == ErrorCode.UNAVAILABLE) {
           tickets.remove(node);
@@ -117,16 +126,20 @@ final class Transport implements AutoCloseable {
     }
   }
 
-  /** A node that is flooded with handshakes lets some wait, and is running all the same. */
-  private Answer outlastCrowd(URI node, Call call, @Nullable String bearer, Duration patience) {
+  /**
+   * A node that is flooded with handshakes lets some wait, and is running all the same. No stream
+   * is read before there is a connection.
+   */
+  private Answer outlastCrowd(
+      URI node, Call call, @Nullable String bearer, Duration patience, BooleanSupplier inVain) {
     for (int tried = 1; ; tried++) {
       try {
-        return send(node, call, bearer, patience);
+        return send(node, call, bearer, patience, inVain);
       } catch (NotSent e) {
         boolean crowdedOut =
             e.getCause() instanceof HttpConnectTimeoutException
                 && silence.wasHeardWithin(node, CONNECTING);
-        if (!crowdedOut || call.isStreamed() || tried == MOST_CONNECTIONS) {
+        if (!crowdedOut || tried == MOST_CONNECTIONS) {
           throw e;
         }
       }
@@ -136,7 +149,7 @@ final class Transport implements AutoCloseable {
   private Ticket greet(URI node, Duration patience) {
     var challenge = new Challenge(node, credentials);
     try {
-      Answer greeting = send(node, Call.get(challenge.target()), null, patience);
+      Answer greeting = send(node, Call.get(challenge.target()), null, patience, () -> false);
       // A node sends it in one piece, and a false listener could send it for ever.
       Runnable unlimit = silence.limit(patience, () -> Sign.NONE, greeting::close);
       try {
@@ -166,7 +179,8 @@ final class Transport implements AutoCloseable {
         cause);
   }
 
-  private Answer send(URI node, Call call, @Nullable String bearer, Duration patience) {
+  private Answer send(
+      URI node, Call call, @Nullable String bearer, Duration patience, BooleanSupplier inVain) {
     // No "Expect: 100-continue". An upload may wait long for its turn, and the JDK's client takes
     // a 100 that is over 5 s late for the reply itself, whose body then never ends.
     var body = new WatchedBody(call.body());
@@ -179,7 +193,9 @@ final class Transport implements AutoCloseable {
     if (call.mayTakeHours()) {
       String id = UUID.randomUUID().toString();
       request.header(CallState.ID_HEADER, id);
-      question = () -> body.isMoving() ? Sign.ALIVE : askAbout(node, id);
+      question =
+          () ->
+              body.isMoving() ? Sign.ALIVE : inVain.getAsBoolean() ? Sign.GONE : askAbout(node, id);
     } else {
       question = () -> Sign.NONE;
     }

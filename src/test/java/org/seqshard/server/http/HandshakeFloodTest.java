@@ -9,11 +9,13 @@ import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.helidon.common.tls.Tls;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLContext;
@@ -36,7 +40,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.net.Authority;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.tools.client.Call;
@@ -57,12 +60,13 @@ class HandshakeFloodTest {
     final AtomicInteger underWay = new AtomicInteger();
     final AtomicInteger most = new AtomicInteger();
     final AtomicBoolean holdsNext = new AtomicBoolean();
+    final AtomicBoolean holdsAll = new AtomicBoolean();
     final CountDownLatch released = new CountDownLatch(1);
 
     @Override
     public void nextBytes(byte[] bytes) {
       if (Thread.currentThread().isVirtual() && seen.add(Thread.currentThread())) {
-        if (holdsNext.getAndSet(false)) {
+        if (holdsNext.getAndSet(false) || holdsAll.get()) {
           Uninterruptibles.awaitUninterruptibly(released);
         }
         most.accumulateAndGet(underWay.incrementAndGet(), Math::max);
@@ -87,7 +91,13 @@ class HandshakeFloodTest {
         new HttpService(
             new HttpService.Port(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this::tls),
-            List.of(Route.get("/health", Access.ANYONE, exchange -> exchange.sendJson(1))),
+            List.of(
+                Route.get("/health", Access.ANYONE, exchange -> exchange.sendJson(1)),
+                Route.post(
+                    "/count",
+                    Access.ANYONE,
+                    exchange ->
+                        exchange.sendJson(exchange.bodyStream(1 << 20).readAllBytes().length))),
             _ -> Caller.ANYONE,
             folder.resolve("audit.log"),
             new SimpleMeterRegistry());
@@ -96,10 +106,14 @@ class HandshakeFloodTest {
   }
 
   private void assertServesANewClient(HttpService service) throws IOException {
+    assertAnswers(1, service, Call.get("/health"));
+  }
+
+  private void assertAnswers(int expected, HttpService service, Call call) throws IOException {
     Path ca = Files.writeString(folder.resolve("ca.pem"), authority.certificatePem());
     try (var client =
         new Client(List.of(URI.create("https://127.0.0.1:" + service.port())), "token", ca)) {
-      assertEquals(1, client.send(Call.get("/health")).json(Integer.class));
+      assertEquals(expected, client.send(call).json(Integer.class));
     }
   }
 
@@ -148,6 +162,31 @@ class HandshakeFloodTest {
     }
   }
 
+  @Test
+  void uploadWhoseHandshakeIsCrowdedOutIsSentWhole() throws IOException {
+    try (var service = open()) {
+      assertServesANewClient(service);
+      random.holdsNext.set(true);
+      var once = new ByteArrayInputStream(new byte[100_000]);
+
+      assertAnswers(
+          100_000, service, new Call("POST", "/count", BodyPublishers.ofInputStream(() -> once)));
+    } finally {
+      random.released.countDown();
+    }
+  }
+
+  @Test
+  void clientOutlastsACrowdThatBuriesItsHealthChecksToo() throws IOException {
+    try (var service = open()) {
+      assertServesANewClient(service);
+      random.holdsAll.set(true);
+      CompletableFuture.delayedExecutor(7, TimeUnit.SECONDS).execute(random.released::countDown);
+
+      assertServesANewClient(service);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "\26", "GET / HTTP/1.1\r\n\r\n"})
   void clientsThatStallOrSpeakNoTlsKeepNobodyOut(String first) throws IOException {
@@ -177,7 +216,6 @@ class HandshakeFloodTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/kb8-flood-of-handshakes.md")
   void connectionIsNotBuriedByAFloodFromItsOwnAddress() {
     var turns = new HandshakeTurns(0);
     var first = turns.ask(InetAddress.getLoopbackAddress());

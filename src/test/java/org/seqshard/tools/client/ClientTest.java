@@ -150,6 +150,43 @@ class ClientTest {
     }
   }
 
+  @Test
+  @Timeout(120)
+  void changeLeavesANodeThatIsCutOffOnlyForOneThatIsNot() throws IOException {
+    List<HttpServer> nodes = List.of(server(), server());
+    var tries = new CopyOnWriteArrayList<HttpExchange>();
+    var looksAtOther = new AtomicInteger();
+    for (HttpServer node : nodes) {
+      node.createContext("/health", exchange -> reply(exchange, 200, "{}"));
+      node.createContext("/v1/versions", exchange -> reply(exchange, 200, "{\"newest_index\": 1}"));
+      node.createContext("/v1/calls", exchange -> reply(exchange, 200, "{\"open\": true}"));
+      node.createContext(
+          "/ready",
+          exchange -> {
+            boolean other = !tries.getFirst().getLocalAddress().equals(node.getAddress());
+            int status = other && looksAtOther.incrementAndGet() > 1 ? 200 : 503;
+            reply(exchange, status, "{\"error\": {\"code\": \"NO_QUORUM\"}}");
+          });
+      node.createContext(
+          "/v1/changes",
+          exchange -> {
+            tries.add(exchange);
+            if (tries.size() > 1) {
+              reply(exchange, 200, "{\"version\": 7, \"changed\": true}");
+            }
+          });
+    }
+
+    try (var client = new Client(nodes.stream().map(ClientTest::url).toList(), "token")) {
+      assertEquals(7, client.administer(Call.post("/v1/changes"), Outcome.class).version());
+
+      assertEquals(tries.getFirst().getRequestURI(), tries.getLast().getRequestURI());
+      assertEquals(3, looksAtOther.get());
+    } finally {
+      nodes.forEach(node -> node.stop(0));
+    }
+  }
+
   private static void reply(HttpExchange exchange, int status, String body) throws IOException {
     try (exchange) {
       exchange.sendResponseHeaders(status, 0);
