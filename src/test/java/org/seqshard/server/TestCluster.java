@@ -130,6 +130,10 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** The admin's. */
+  public String secret() {
+    return secret;
+  }
+
   public String token() {
     return token;
   }

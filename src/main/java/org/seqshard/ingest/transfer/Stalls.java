@@ -32,6 +32,7 @@ public final class Stalls {
 
   private static final int REPORTED_AFTER_SECONDS = 10;
   private static final int COMPARED_DISKS = 8;
+  private static final Duration LONGEST_COMPARISON = Duration.ofSeconds(10);
   private static final Duration BELIEVED_FOR = Duration.ofSeconds(10);
 
   private final Catalog catalog;
@@ -62,6 +63,7 @@ public final class Stalls {
   /** Call it several times a second, from one thread. */
   public void judgeOwnDisk() {
     OwnDisk disk = peers.ownDisk();
+    disk.beginComparison(LONGEST_COMPARISON);
     disk.setStalled(disk.silentSeconds() >= AFTER_SECONDS && (disk.isStalled() || othersCanDo()));
     disk.setSilenceShared(disk.silentSeconds() >= AFTER_SECONDS && othersAreSilent());
   }
@@ -74,16 +76,36 @@ public final class Stalls {
   }
 
   /** Those that seem down are asked too: with their disks the voters may have stopped. */
-  private boolean othersAreSilent() {
-    List<DiskReport> disks =
-        InParallel.sideBySide(othersByLot().limit(COMPARED_DISKS).toList(), this::ask).stream()
-            .flatMap(Optional::stream)
-            .toList();
-    long silent = disks.stream().filter(disk -> disk.getSilentSeconds() >= AFTER_SECONDS).count();
-    return silent > 0 && 2 * silent >= disks.size();
+  public static List<String> compared(Catalog catalog) {
+    return othersByLot(catalog).limit(COMPARED_DISKS).toList();
   }
 
-  private Stream<String> othersByLot() {
+  /** For a node that stands still. Others that do not answer may stand still for the same cause. */
+  public static boolean mostWork(Peers peers, List<String> nodes, Duration patience) {
+    List<DiskReport> disks = askAll(peers, nodes, patience);
+    return nodes.isEmpty() || 2 * (disks.size() - countSilent(disks)) > nodes.size();
+  }
+
+  /** Nodes whose reads hang may not answer at all. */
+  private boolean othersAreSilent() {
+    List<String> asked = compared(catalog);
+    List<DiskReport> disks = askAll(peers, asked, Timing.BRIEF_CALL);
+    return !asked.isEmpty()
+        && (2 * countSilent(disks) >= disks.size() || 2 * disks.size() < asked.size());
+  }
+
+  /** On platform threads, since reads that hang can hold every carrier. */
+  private static List<DiskReport> askAll(Peers peers, List<String> nodes, Duration patience) {
+    return InParallel.map(nodes, nodes.size(), node -> ask(peers, node, patience)).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static long countSilent(List<DiskReport> disks) {
+    return disks.stream().filter(disk -> disk.getSilentSeconds() >= AFTER_SECONDS).count();
+  }
+
+  private static Stream<String> othersByLot(Catalog catalog) {
     List<String> others = new ArrayList<>(catalog.current().nodes().keySet());
     others.remove(catalog.self().getNode());
     Collections.shuffle(others);
@@ -91,7 +113,7 @@ public final class Stalls {
   }
 
   private boolean othersCanDo() {
-    List<String> others = othersByLot().filter(catalog::isUp).toList();
+    List<String> others = othersByLot(catalog).filter(catalog::isUp).toList();
     int needed = Math.max(2, catalog.current().settings().getMinCopies());
     return others.size() >= needed
         && others.stream()
@@ -133,10 +155,14 @@ public final class Stalls {
   }
 
   private Optional<DiskReport> ask(String node) {
+    return ask(peers, node, Timing.BRIEF_CALL);
+  }
+
+  private static Optional<DiskReport> ask(Peers peers, String node, Duration patience) {
     try {
       return Optional.of(
           IngestGrpc.newBlockingStub(peers.channel(node))
-              .withDeadlineAfter(Timing.BRIEF_CALL)
+              .withDeadlineAfter(patience)
               .reportDisk(DiskRequest.getDefaultInstance()));
     } catch (StatusRuntimeException | SeqshardException _) {
       return Optional.empty();

@@ -28,4 +28,16 @@ class StallsTest {
       assertTrue(Patience.await(LONG, () -> !disks.getFirst().isSilenceShared()));
     }
   }
+
+  @Test
+  void silenceIsSharedWhileNoOtherNodeAnswers(@TempDir Path folder) {
+    try (var cluster = new LoadCluster(folder, 3)) {
+      OwnDisk own = cluster.nodes.getFirst().peers.ownDisk();
+      cluster.nodes.subList(1, 3).forEach(LoadCluster.Node::kill);
+
+      own.setSilentSeconds(20);
+
+      assertTrue(Patience.await(LONG, own::isSilenceShared));
+    }
+  }
 }
