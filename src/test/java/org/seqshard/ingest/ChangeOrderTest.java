@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
@@ -263,21 +262,18 @@ class ChangeOrderTest {
   }
 
   @Test
-  @ExpectedToFail("The cluster runs one build at a time")
-  void smallLoadDoesNotWaitForALongBuild() {
-    Change small = cluster.upload(COHORT.samples(2, 3));
+  void loadWaitsUnseenForARunningBuildWhileARemovalDoesNot() {
+    Change small = cluster.upload(COHORT.samples(2, 4));
     CompletableFuture<Outcome> outcome;
-    boolean waited;
     try (var _ = builder.loads.turns().take()) {
-      outcome =
-          CompletableFuture.supplyAsync(
-              () -> taker.commit(small, Optional.empty()), Thread::startVirtualThread);
-      await(() -> outcome.isDone() || builder.loads.tasks().contains(ONE_WAITS));
-      waited = !outcome.isDone();
+      outcome = handOver(small);
+
+      assertEquals(new Outcome(2, true), remove(1));
+      assertFalse(outcome.isDone() || isStored(2) || isStored(3));
     }
 
-    assertTrue(outcome.join().changed());
-    assertFalse(waited);
+    assertEquals(new Outcome(3, true), outcome.join());
+    assertTrue(isStored(2) && isStored(3));
   }
 
   @Test
