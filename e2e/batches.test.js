@@ -5,17 +5,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { demo, launcher, run, scratch, succeed } from "./cluster.js";
-
-const NODES = 3;
-const SMALL_HEAP = "-Xms128m -Xmx256m -XX:G1HeapRegionSize=1m -XX:ActiveProcessorCount=2";
-
-let seed = 1;
-function below(limit) {
-  seed = (seed * 48271) % 2147483647;
-  return seed % limit;
-}
-const times = (count, make) => Array.from({ length: count }, (_, index) => make(index));
-const bases = (length) => times(length, () => "ACGT"[below(4)]).join("");
+import { bases, NODES, SMALL_HEAP, times } from "./small-heap.js";
 
 const { dir, url, token } = await demo(launcher, "batches", { SEQSHARD_JAVA_OPTIONS: SMALL_HEAP });
 const env = { SEQSHARD_URL: url, SEQSHARD_TOKEN: token };
@@ -72,4 +62,25 @@ test("more distinct text in one family than this heap holds is refused", async (
   const { code, stderr } = await load("wide", 550, fasta, "v\t5\t500\n");
   assert.notEqual(code, 0);
   assert.match(stderr, /needs more than the 128 MiB/);
+});
+
+async function change(body) {
+  const headers = { Authorization: `Bearer ${token}` };
+  const { version } = await (await fetch(`${url}/v1/status`, { headers })).json();
+  const options = { method: "POST", headers, body: JSON.stringify(body) };
+  // A node that refuses a body half way may hang up before the client has sent it.
+  const reply = await fetch(`${url}/v1/changes?since=${version}`, options).catch(() => null);
+  assert.ok(!(await anEnded()), "a node ran out of memory");
+  return reply?.status;
+}
+
+test("a change of millions of short names is refused", async () => {
+  assert.equal(await change({ remove: times(6_000_000, () => "a") }), 413);
+});
+
+test("large changes at once end no node", async () => {
+  const attributes = { note: "\u0001".repeat(16_000) };
+  const samples = times(160, (sample) => ({ name: `absent${sample}`, attributes }));
+  const statuses = await Promise.all(times(24, () => change({ samples })));
+  assert.ok(statuses.includes(400), `none was read to its end: ${statuses}`);
 });

@@ -324,6 +324,26 @@ test("a download that fails is not blamed on the answer", async () => {
   assert.equal(await shownAsTsv(page), before);
 });
 
+for (const [how, fail] of [
+  ["is refused", (route) => route.fulfill({ status: 429, json: { error: { message: "Busy." } } })],
+  ["breaks", (route) => route.abort()],
+]) {
+  test(`a conversion whose later piece ${how} saves no file`, async () => {
+    const page = await open(link(manyRows(7)));
+    await shownAsTsv(page);
+    const files = [];
+    page.on("download", (file) => files.push(file));
+    let pieces = 0;
+    await page.route("**/v1/convert?*", (route) => (++pieces > 2 ? fail(route) : route.continue()));
+    await page.getByLabel("Format").selectOption("csv");
+    await press(page, "Download");
+
+    assert.match(await page.getByRole("alert").innerText(), /failed, and nothing was saved/);
+    assert.equal(pieces, 3);
+    assert.deepEqual(files, []);
+  });
+}
+
 test("a refresh of the cluster page keeps scrolling and focus", async () => {
   const page = await open("#sql");
   const running = (id) => ({ id, user: id, state: "light", millis: 1, sql: "x".repeat(500) });

@@ -8,19 +8,10 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { demo, launcher, scratch, succeed } from "./cluster.js";
+import { bases, below, NODES, SMALL_HEAP, times } from "./small-heap.js";
 
-const NODES = 3;
 const SAMPLES = 6000;
 const USERS = 24;
-const SMALL_HEAP = "-Xms128m -Xmx256m -XX:G1HeapRegionSize=1m -XX:ActiveProcessorCount=2";
-
-let seed = 1;
-function below(limit) {
-  seed = (seed * 48271) % 2147483647;
-  return seed % limit;
-}
-const times = (count, make) => Array.from({ length: count }, (_, index) => make(index));
-const bases = (length) => times(length, () => "ACGT"[below(4)]).join("");
 
 async function load(name, fasta, tracks, split = "") {
   await writeFile(join(scratch, `${name}.fa`), fasta);
