@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.function.FailableSupplier;
@@ -50,6 +51,7 @@ public final class BulkMemory {
   private final List<Loan> loans;
   private final Duration patience;
   private final Deque<Task> waiting = new ArrayDeque<>();
+  private final Semaphore oneExpectsMuch = new Semaphore(1, true);
   private @Nullable Task leader;
   private boolean leaderIsShort;
   private long heldSteps;
@@ -88,7 +90,7 @@ public final class BulkMemory {
       var task = new Task(false);
       try {
         if (!first) {
-          task.lead(true);
+          task.lead();
         }
         return task.run(work::get);
       } catch (SeqshardException e) {
@@ -99,12 +101,13 @@ public final class BulkMemory {
     }
   }
 
-  /** Waits until the present task leads. Several that grow large side by side would give way. */
+  /**
+   * Waits until no other task that expects much is left, and the present one leads. Several that
+   * grow large side by side would give way.
+   */
   public static void expectMuch() {
-    if (CURRENT.isBound() && !CURRENT.get().expectsMuch) {
-      // Once only: having lost its place, it must not keep its client waiting for that.
-      CURRENT.get().expectsMuch = true;
-      CURRENT.get().lead(false);
+    if (CURRENT.isBound()) {
+      CURRENT.get().expectMuch();
     }
   }
 
@@ -119,6 +122,11 @@ public final class BulkMemory {
     return new SeqshardException(
         ErrorCode.OVERLOADED,
         "Other work holds the memory that this needs. Try again, or try another node.");
+  }
+
+  private static SeqshardException stopped(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new SeqshardException(ErrorCode.UNAVAILABLE, "The node stopped the work.", cause);
   }
 
   /** Takes all of the steps or none. */
@@ -176,7 +184,6 @@ public final class BulkMemory {
     private long wantedSteps;
     private boolean gaveWay;
     private boolean expectsMuch;
-    private boolean needsRoom;
 
     Task(boolean isUpload) {
       this.isUpload = isUpload;
@@ -187,6 +194,7 @@ public final class BulkMemory {
         return ScopedValue.where(CURRENT, this).call(() -> WorkMemory.callWith(this, work));
       } finally {
         give(bytes);
+        oneExpectsMuch.release(expectsMuch ? 1 : 0);
         synchronized (BulkMemory.this) {
           if (equals(leader)) {
             leader = null;
@@ -205,7 +213,7 @@ public final class BulkMemory {
     public void take(long more) {
       long needed = stepsFor(bytes + more);
       if (needed > steps) {
-        await(true, () -> tryTake(needed - steps));
+        await(() -> tryTake(needed - steps));
       }
       bytes += more;
     }
@@ -259,12 +267,25 @@ public final class BulkMemory {
       }
     }
 
-    void lead(boolean forRoom) {
-      await(forRoom, this::tryLead);
+    /** Once only: having lost the lead, it must not keep its client waiting for that. */
+    void expectMuch() {
+      if (!expectsMuch) {
+        try {
+          oneExpectsMuch.acquire();
+        } catch (InterruptedException e) {
+          throw stopped(e);
+        }
+        expectsMuch = true;
+        lead();
+      }
+    }
+
+    void lead() {
+      await(this::tryLead);
     }
 
     private boolean tryLead() {
-      if (leader == null ? equals(waiting.peek()) : needsRoom && leader.yieldsTo(this)) {
+      if (leader == null ? equals(waiting.peek()) : leader.yieldsTo(this)) {
         leader = this;
         if (!sinceFirstLead.isRunning()) {
           sinceFirstLead.start();
@@ -282,9 +303,8 @@ public final class BulkMemory {
               : isUpload && !other.isUpload && led.compareTo(patience) > 0);
     }
 
-    private void await(boolean forRoom, BooleanSupplier granted) {
+    private void await(BooleanSupplier granted) {
       synchronized (BulkMemory.this) {
-        needsRoom = forRoom;
         waiting.add(this);
         try {
           for (long waitedMillis = 0; !granted.getAsBoolean(); ) {
@@ -299,8 +319,7 @@ public final class BulkMemory {
             BulkMemory.this.wait(LOOK_MILLIS);
           }
         } catch (InterruptedException e) {
-          Thread.currentThread().interrupt();
-          throw new SeqshardException(ErrorCode.UNAVAILABLE, "The node stopped the work.", e);
+          throw stopped(e);
         } finally {
           waiting.remove(this);
           leaderIsShort &= !equals(leader);

@@ -143,6 +143,29 @@ class BulkMemoryTest {
     assertTrue(failure instanceof SeqshardException e && e.code() == ErrorCode.OVERLOADED);
   }
 
+  @Test
+  void uploadThatLosesTheLeadLetsNoSecondOneOfManyContigsIn() throws Exception {
+    BulkMemory impatient = withPatience(Duration.ofMillis(100));
+    var begun = new AtomicInteger();
+    var sent = new CompletableFuture<Boolean>();
+    Supplier<Boolean> upload =
+        () ->
+            impatient.once(
+                () -> {
+                  BulkMemory.expectMuch();
+                  return take(200) && begun.incrementAndGet() > 0 && sent.join();
+                });
+    var uploads = List.of(start(upload), start(upload));
+    assertTrue(Patience.await(Duration.ofMinutes(1), () -> begun.get() > 0));
+
+    assertTrue(start(() -> impatient.untilDone(() -> take(450))).get(40, TimeUnit.SECONDS));
+    boolean secondBegan = Patience.await(Duration.ofSeconds(1), () -> begun.get() > 1);
+    sent.complete(true);
+
+    assertTrue(uploads.stream().allMatch(CompletableFuture::join));
+    assertFalse(secondBegan);
+  }
+
   /** Returns an upload that has led, and has gone on reading, until a task of 450 MiB had ended. */
   private static CompletableFuture<Boolean> buildBeside(
       BulkMemory bulk, long uploadMebibytes, Runnable atEachRead) throws Exception {

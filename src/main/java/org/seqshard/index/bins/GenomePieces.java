@@ -26,6 +26,9 @@ final class GenomePieces implements AutoCloseable {
 
   private static final int CONTIG_BYTES = 48;
 
+  /** An entry of the reader's {@link ContigNames}, which goes once all pieces have come. */
+  private static final int KNOWN_NAME_BYTES = 64;
+
   private final String fileName;
   private final long maxBases;
   private final Template template;
@@ -41,6 +44,7 @@ final class GenomePieces implements AutoCloseable {
   private OptionalInt checksum = OptionalInt.empty();
   private long literalBases;
   private long headerChars;
+  private long knownNamesBytes;
   private long length;
   private long lastChange;
   private int style = Spelling.FIRST_STYLE;
@@ -99,10 +103,9 @@ final class GenomePieces implements AutoCloseable {
     headerChars += header.length();
     ContigRoom.await(contigs.size(), headerChars);
     String name = ContigNames.of(header);
-    WorkMemory.take(
-        CONTIG_BYTES
-            + WorkMemory.bytesOf(header)
-            + (name.equals(header) ? 0 : WorkMemory.bytesOf(name)));
+    long nameBytes = name.equals(header) ? 0 : WorkMemory.bytesOf(name);
+    WorkMemory.take(CONTIG_BYTES + WorkMemory.bytesOf(header) + 2 * nameBytes + KNOWN_NAME_BYTES);
+    knownNamesBytes += nameBytes + KNOWN_NAME_BYTES;
     require(contig.getLength() >= 0 && length + contig.getLength() >= 0);
     contigs.add(new Contig(name, header, length, length + contig.getLength()));
     length += contig.getLength();
@@ -111,6 +114,7 @@ final class GenomePieces implements AutoCloseable {
 
   /** The genome is readable until this is closed, and has yet to be {@link #check}ed. */
   PackedGenome finish() {
+    WorkMemory.take(-knownNamesBytes);
     require(lastChange < length);
     if (!Spelling.isBases(style)) {
       gaps.add(length);
