@@ -240,7 +240,7 @@ public final class BulkMemory {
                 .formatted(mostSteps));
       }
       if (equals(leader)) {
-        room.stretchFor(wantedSteps * STEP_BYTES);
+        room.stretchFor(Math.min(mostSteps, stepsNeededAtOnce()) * STEP_BYTES);
       }
       long shared = heldSteps - (leader == null ? 0 : leader.steps) + more;
       boolean taken =
@@ -258,12 +258,17 @@ public final class BulkMemory {
       uploadSteps += isUpload ? more : 0;
     }
 
+    /** Its own steps, and for a build those of the uploads, whose clients may take any time. */
+    private long stepsNeededAtOnce() {
+      return wantedSteps + (isUpload ? 0 : uploadSteps);
+    }
+
     private boolean blocksBuild() {
       synchronized (BulkMemory.this) {
         return leaderIsShort
             && leader != null
             && !leader.isUpload
-            && leader.wantedSteps + uploadSteps > mostSteps();
+            && leader.stepsNeededAtOnce() > mostSteps();
       }
     }
 

@@ -136,6 +136,13 @@ class BulkMemoryTest {
   }
 
   @Test
+  void slowUploadHoldsUpNoBuildBesideALargeCatalog() throws Exception {
+    room.setCatalogBytes(260 * MIB);
+    assertTrue(
+        buildBeside(withPatience(Duration.ofMillis(100)), 150, BulkMemory::giveWayToBuild).join());
+  }
+
+  @Test
   void slowUploadThatHoldsWhatABuildNeedsIsRefused() throws Exception {
     var upload = buildBeside(withPatience(Duration.ofMillis(100)), 400, BulkMemory::giveWayToBuild);
 
