@@ -44,7 +44,7 @@ public final class MemoryBudget {
   private final ScopedValue<Claim> current = ScopedValue.newInstance();
   private final ObjectLongHashMap<String> heldByUser = new ObjectLongHashMap<>();
 
-  /** What each query that waits needs in all. */
+  /** What each query that waits asks for. Its replies may still add to what it holds. */
   private final Map<Claim, Long> waiting = new HashMap<>();
 
   private final Set<Claim> holders = new HashSet<>();
@@ -134,12 +134,14 @@ public final class MemoryBudget {
     if (needed + awaitedBytes() > Math.max(userBytes(), room.totalBytes() - 2 * overdraftBytes())) {
       return false;
     }
-    waiting.put(claim, needed);
+    waiting.put(claim, bytes);
     return true;
   }
 
   private long awaitedBytes() {
-    return waiting.values().stream().mapToLong(Long::longValue).sum();
+    return waiting.entrySet().stream()
+        .mapToLong(asked -> asked.getKey().heldBytes + asked.getValue())
+        .sum();
   }
 
   private long overdraftBytes() {

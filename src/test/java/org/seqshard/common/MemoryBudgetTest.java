@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,23 @@ class MemoryBudgetTest {
 
     assertEquals(384 * MIB, budget.freeBytes());
     assertEquals(768 * MIB, room.freeBytes());
+  }
+
+  @Test
+  void listingsThatWaitCountTheRepliesThatCameMeanwhile() throws Exception {
+    Lease first = lease(begun());
+    first.take(160 * MIB);
+    Lease second = lease(begun());
+    second.take(140 * MIB);
+    Lease others = fill();
+    var taken = List.of(startWaiting(first, 8 * MIB), startWaiting(second, 8 * MIB));
+
+    second.insist(15 * MIB);
+    others.close();
+
+    assertTrue(taken.getFirst().get(1, TimeUnit.MINUTES));
+    first.close();
+    assertTrue(taken.getLast().join());
   }
 
   @Test
