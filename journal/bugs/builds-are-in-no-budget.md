@@ -1,8 +1,8 @@
 # A batch within the limits ends the node that builds it, and then the next
 
-**State:** partly fixed
+**State:** fixed
 
-**Test:** `e2e/batches.test.js`, `BulkMemoryTest`
+**Test:** `e2e/batches.test.js`, `BulkMemoryTest`, `HeapRoomTest`, `SlowExportTest`
 
 Found by reading every allocation of uploads, builds and merges, after [dense tracks](dense-track-load-ends-nodes.md) had shown that they were in no budget.
 
@@ -27,12 +27,30 @@ The bounds on marks, tables and records come from reading; no run showed them.
 
 **Tries.** We first wanted a small pool that borrows nothing. By our sums six ordinary tasks would fill it and then sort one at a time. The first charges missed the gaps' edges, and the new test ended a node with them. Three of its four cases were seen to fail without the fix; the other is that one.
 
-**Not chosen.** Refusing work after the death of a node that had it. The others cannot tell that from a killed machine, which a load and a query must outlive, and of three nodes the second death is already too late. So the work must not end the first.
-
 **Cost.** Two genomes of 400 Mb loaded in 23 s before and 20 s after, once each on a crowded machine. A load that needs much now waits for queries that hold much. Beside four unread sorts, a million contigs had loaded in 23 s. Now they were sent again after a 429, and loaded once the sorts were dropped, after 67 s.
+
+## The catalog, changes and exports
+
+These had limits of their own and were in no budget. We tried to end real nodes with the default heap. The large catalog had 380 MB of descriptions, and took 425 MiB of heap after a restart.
+
+| what | before | after |
+| --- | --- | --- |
+| large catalog, unread sorts, and 56 changes of 15 MB at once | the node ended | all lived; most changes got 429 |
+| one change of 24 million short names | the node ended | `TOO_LARGE` |
+| large catalog, unread sorts, 18 busy callers, and 750,000 contigs | loaded, with 58 full collections on one node | loaded, with 26 |
+| large catalog, and a million contigs | loaded | loaded |
+| 8 unread exports of 30,000 contigs with long names | 540 MiB of heap in no budget | two got 429 |
+
+So the catalog with queries and a load came near the brink, but we did not get it over.
+
+**Fix.** All budgets draw on [one room](../../docs/architecture.md#the-room-in-the-heap), which shrinks by the catalog's weight. A change is charged as it is read, and before it is parsed. An export is charged for its list of contigs. One of very many contigs waits for memory, where it could get 429 in mid-transfer.
+
+**Tries.** Scaling each budget down would have lowered one query's limit; a common room leaves it whole. The first room refused the million contigs, which had loaded. So one task that could never fit now gets half the slack.
+
+**Cost.** Beside the fullest catalog a task has about 500 MiB and not 704, and more queries get 429. The weight counts a retagged record in full, though it shares its text until the next start. Large changes that come together may have to be sent again.
 
 **Left.**
 
-- Charges are estimates at the places that grow. An allocation that we overlooked would still go from node to node, in a shard's call too.
-- The catalog, a change while it is committed, and exports of up to 30,000 contigs have limits of their own and are not charged. So the budgets do not leave slack beside a catalog near its 384 MiB.
+- Charges are estimates at the places that grow. An allocation that we overlooked would still [go from node to node](work-that-ended-a-node-goes-to-the-next.md).
+- Only the slack covers the voters' copies of a command of up to 32 MiB, and the records of ended versions that a long query still holds.
 - A family near 2^28 bases of distinct text, all in short pieces, may need over 704 MiB and be refused. That was not run.

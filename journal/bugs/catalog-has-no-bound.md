@@ -20,4 +20,4 @@ An independent model-run tester of the operator's tools found it, as the cause o
 
 **Cost.** With so large a catalog, fewer than the newest 10 versions may be retained. Loads that are built together are refused together.
 
-**Left.** The bound is on stored bytes. A thousand short attributes take several times their bytes in the heap, so a large cohort of such samples needs a larger heap. Letters outside ASCII take two to four bytes each. Heavy queries beside the fullest catalog were not tried.
+**Left.** The bound is on stored bytes. A thousand short attributes take several times their bytes in the heap, so a large cohort of such samples needs a larger heap. Letters outside ASCII take two to four bytes each. The budgets [shrink by the catalog's weight](builds-are-in-no-budget.md#the-catalog-changes-and-exports).

@@ -10,4 +10,4 @@ Found by reading, as a lead from the catalog's new bound of 384 MiB. It was show
 
 **Fix.** After `TOO_LARGE`, the later half of the changes goes back to wait for another turn, and the rest is tried again. Only a change that fails by itself is refused.
 
-**Cost.** Some builds are made again, up to three for each turn. The changes that go back may be built in another order than they came in.
+**Cost.** Some builds are made again, up to three for each turn, which leaves seven of its ten tries for faults. The changes that go back may be built in another order than they came in.
