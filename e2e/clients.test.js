@@ -122,6 +122,13 @@ test("the R recipe takes a query as lines", async () => {
   assert.equal(await succeed(program, [recipe, "SELECT 1 -- é", "+ 1 AS n"], cluster), "n\n2\n");
 });
 
+test("retag trims a tag as a sheet does", async () => {
+  await seqshard("retag", "S00001", "\u00a0pasted\u200b");
+
+  const tagged = "SELECT sample FROM samples WHERE tagged(sample, 'pasted')";
+  assert.equal(await seqshard("query", tagged), "sample\nS00001\n");
+});
+
 test("an empty SEQSHARD_CA counts as none, and certificates are still checked", async () => {
   const [key, cert] = ["key.pem", "cert.pem"].map((name) => join(scratch, name));
   const options = ["-x509", "-nodes", "-subj", "/CN=stranger", "-keyout", key, "-out", cert];

@@ -350,6 +350,20 @@ test("the cluster page shows nodes and ranges", async () => {
   await shoot(page, "cluster");
 });
 
+test("the cluster page says that a silent node's queries are not listed", async () => {
+  const page = await open("#cluster");
+  const node = Number(await readFile(join(dir, "node-1.pid"), "utf8"));
+  await page.getByText("The cluster is whole.").waitFor();
+
+  process.kill(node, "SIGSTOP");
+  try {
+    await page.getByText("Those on nodes that are down may be missing.").waitFor();
+  } finally {
+    process.kill(node, "SIGCONT");
+  }
+  await seqshard("status", "--wait", "120");
+});
+
 test("the cluster page stops vouching for a cluster whose serving node is paused or dead", async () => {
   const page = await open("#cluster");
   const whole = page.getByText("The cluster is whole.");

@@ -73,6 +73,9 @@ function draw(status, queries) {
       ["", "user", "state", "seconds", "sql"],
       queries.map((q) => [cancelButton(q.id), q.user, q.state, q.millis / 1000, q.sql]),
       html("p", { class: "hint" }, "Unless you are an admin, only your own queries are shown."),
+      ...(status.nodes.every((node) => node.up)
+        ? []
+        : [html("p", { class: "problem" }, "Those on nodes that are down may be missing.")]),
     ),
     card(
       "Ranges, the least replicated first",

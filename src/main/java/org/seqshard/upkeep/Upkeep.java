@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.Outcome;
 import org.seqshard.cluster.replica.Assigner;
@@ -44,6 +45,7 @@ public final class Upkeep implements AutoCloseable {
   private final Rewrites rewrites;
   private final Arrivals arrivals;
   private final Scrub scrub;
+  private final Tasks replacing;
   private final CleanUp cleanUp;
   private final Chores chores;
 
@@ -63,7 +65,7 @@ public final class Upkeep implements AutoCloseable {
     var copying = new Tasks(clock);
     var fetching = new Tasks(clock);
     var rewriting = new Tasks(clock);
-    var replacing = new Tasks(clock);
+    this.replacing = new Tasks(clock);
     this.catalog = catalog;
     this.chores = new Chores(clock);
     this.surveyor = new Surveyor(catalog);
@@ -104,7 +106,11 @@ public final class Upkeep implements AutoCloseable {
   }
 
   public List<String> problems() {
-    return chores.problems();
+    Stream<String> damage =
+        replacing.describe().stream()
+            .limit(1)
+            .map(_ -> "has damaged files, and is replacing them.");
+    return Stream.concat(chores.problems().stream(), damage).toList();
   }
 
   /** Like the other duties, takes one step and says whether another may be due at once. */

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -474,11 +475,16 @@ class UpkeepTest {
       Path path = node.store.path(test.rangesOf(node).getFirst().getFiles(0).getName());
       byte[] sound = Files.readAllBytes(path);
       BitRot.flip(path, 70 * Byte.SIZE);
+      Upkeep upkeep = test.upkeep(node);
+      Set<String> meanwhile = ConcurrentHashMap.newKeySet();
+      test.cluster.beforeCall = _ -> meanwhile.addAll(upkeep.problems());
 
-      test.upkeep(node).tidy();
+      upkeep.tidy();
       test.pass(Scrub.LEAST_ROUND);
       test.settle();
 
+      assertEquals(Set.of("has damaged files, and is replacing them."), meanwhile);
+      assertEquals(List.of(), upkeep.problems());
       assertArrayEquals(sound, Files.readAllBytes(path));
       test.assertSound();
     }

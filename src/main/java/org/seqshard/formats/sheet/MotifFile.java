@@ -190,6 +190,11 @@ public final class MotifFile {
     if (letters.isEmpty()) {
       throw new Refusal("motif %s has no letters.".formatted(Refusal.quote(name)));
     }
+    if (letters.equals("NA") || letters.equals("NaN")) {
+      throw new Refusal(
+          "%s may be a missing value or a motif. Leave the row out, or write it in lower case."
+              .formatted(letters));
+    }
     if (!LETTERS.matcher(letters).matches()) {
       throw new Refusal(Refusal.quote(letters) + " is not a motif of IUPAC letters.");
     }

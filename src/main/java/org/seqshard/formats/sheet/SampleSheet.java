@@ -10,6 +10,11 @@ import java.util.List;
  * @param trackNames every track that has a column, whether or not any sample has a file for it
  */
 public record SampleSheet(List<SampleInput> samples, List<String> trackNames) {
+  /** Without what a sheet leaves out around a cell. */
+  public static String trimmed(String text) {
+    return SheetTable.INVISIBLE.trimFrom(text);
+  }
+
   /**
    * Reads a TSV or CSV sheet, or refuses it with all its problems, one a line. The files that it
    * names must exist, but only a FASTA that is split into samples is read now.

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.seqshard.common.api.Change;
+import org.seqshard.formats.sheet.SampleSheet;
 import org.seqshard.tools.client.Client;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +28,8 @@ final class RetagCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<String> wanted = tags.stream().map(String::strip).filter(tag -> !tag.isEmpty()).toList();
+    List<String> wanted =
+        tags.stream().map(SampleSheet::trimmed).filter(tag -> !tag.isEmpty()).toList();
     var edit = new Change.Sample(sample, null, wanted, null, null);
     try (Client client = connection.open()) {
       AmendCommand.print(client.commit(new Change(List.of(edit), false, null)));

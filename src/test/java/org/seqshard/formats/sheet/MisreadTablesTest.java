@@ -108,6 +108,7 @@ class MisreadTablesTest {
         "ACGTAC,GGTTAA -> m:1: \"ACGTAC\" may be a name or letters",
         "'#515F|GTGYCAGCMGCC~806R|GGACTACH' -> m:1: \"#515F\" may be a name",
         "mRNA~ACGTWACGTAC -> m:1: \"mRNA\" may be a motif or a column",
+        "name,motif~g1,GAATTC~g2,NA -> m:3: NA may be a missing value",
         "GAA TTC -> may be a name or letters",
         "name,motif~site 2, b,GGATCCTA -> m:2: the row has 3 cells",
         "name,motif,note~site 2, b,GGATCCTA, -> m:2: the row has 4 cells",
