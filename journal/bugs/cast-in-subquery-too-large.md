@@ -16,7 +16,7 @@ An independent model-run tester of the fixes found it; 0.2.0 answers in a second
 
 **Regressions.** An independent model-run tester of the fixes found the split too broad. Its search for failures saw rows that the subquery's own joins drop, raised for a `LATERAL` column that nothing reads, passed for a second reader of a search, and hid the motifs that a subquery names. A subquery is now split only if it has no join or set operation, gives one column or totals, and names no motifs, and only for values that read no motif or mismatches. The others go the former way. Seven cases in `StandardMeaningTest` failed before that.
 
-**Second fix.** The split moved the limit: a split subquery groups its whole table by its keys, so 20 outer rows over 1.2 million keys got `TOO_LARGE`, as they do in 0.2.0 and without the cast. Subqueries that are not split still held the outer rows' keys. A plan is made without the tables' sizes, so it cannot choose. Now `SecondTry` runs the query again with the other choice of `SubQueryKeys`, if it gets `TOO_LARGE` before its first row. A query that fits runs as before. Four cases with few outer rows and three with many failed without it.
+**Second fix.** The split moved the limit: a split subquery groups its whole table by its keys, so 20 outer rows over 1.2 million keys got `TOO_LARGE`, as they do in 0.2.0 and without the cast. Subqueries that are not split still held the outer rows' keys. A plan is made without the tables' sizes, so it cannot choose. Now `SecondTry` runs the query again with the other choice of `SubQueryKeys`, if it gets `TOO_LARGE` before its first row. A query that fits runs as before. Four cases with few outer rows and two with many failed without it.
 
 **Tried and dropped.** A filter on the subquery's rows by the outer keys, used only if those are few, was only thought through. It would read the outer rows twice in every query.
 

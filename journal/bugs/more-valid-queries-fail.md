@@ -16,10 +16,11 @@
 | `sum((score > 2)::int)` | Calcite has no such cast | 1 or 0 |
 | `var_pop(DISTINCT x)` under `GROUP BY a, ROLLUP(b)`, a 500 | typed as never NULL, though `DISTINCT` makes empty groups | typed as nullable |
 | `GROUP BY a \|\| 'x', ROLLUP(a)` | validation and conversion differ on whether the first key can be NULL | the column is cast |
+| `lead(length(sample), 1, nullif(bases, 0))`, a 500 | the value and the default keep their own types | both are cast to the wider one |
 
 The cases of the first three failed without the fix. Two more, `GROUP BY 1` beside a star and the name of a subquery's column, were mended with the stars; `StarsTest` has them.
 
-The last six came later, three of them from another independent model-run tester. All of their test cases failed without the fixes. The first two act only on a query that has already failed, so they change none that worked.
+The last seven were mended later; four of them came from another independent model-run tester. Each failed without its fix. The mends of the parser and of the inner alias act only on a query that has already failed, so they change none that worked.
 
 **Wrong guesses.** The first renaming missed the `ORDER BY` after a `WITH`, where `t.x` would then have read the outer table in silence; that was seen on reading it again. It also ran only for "not found in table". Generated queries showed that Calcite reports the same confusion as an ambiguous column.
 

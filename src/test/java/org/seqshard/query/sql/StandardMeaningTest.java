@@ -594,6 +594,7 @@ class StandardMeaningTest {
           SELECT sample, sample || 'x' FROM samples GROUP BY sample || 'x', ROLLUP(sample) ORDER BY 2, 1 LIMIT 2 => A Ax; null Ax
           SELECT sum((score > 1)::int), count(CAST(score > 1 AS BIGINT)), true::int FROM regions => 2 3 1
           SELECT count(*) FILTER (WHERE NOT ((CASE WHEN concat(name, 'a') = nullif('x', 'x') THEN chrom END >= nullif('A', 'x') OR score > 1) AND chrom_end > 4)) FROM regions => 1
+          SELECT lead(length(sample), 1, nullif(bases, 0)) OVER (ORDER BY sample), lag(bases::float, 1, nullif(length(sample), 0)) OVER (ORDER BY sample) FROM samples => 1 1.0; 10 30.0
           """)
   void validQueryIsPlanned(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);

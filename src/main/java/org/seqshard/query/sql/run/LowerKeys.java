@@ -132,6 +132,11 @@ final class LowerKeys implements Rewrite {
       List<RexNode> operands = new ArrayList<>(over.getOperands());
       if (over.isA(Set.of(SqlKind.LAG, SqlKind.LEAD)) && operands.size() > 1) {
         operands.set(1, rowsAway(operands.get(1)));
+        if (operands.size() > 2 && SqlTypeUtil.isNumeric(over.getType())) {
+          // Calcite would cast a boxed value or default to the other's class.
+          operands.set(0, rex.ensureType(over.getType(), operands.get(0), true));
+          operands.set(2, rex.ensureType(over.getType(), operands.get(2), true));
+        }
       }
       RexWindow plain =
           rex.makeWindow(
