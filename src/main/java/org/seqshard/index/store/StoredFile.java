@@ -44,6 +44,9 @@ public final class StoredFile {
   /** Any disk reads so much at once. A longer wait for a page would hold up the collector. */
   private static final int LOAD_BYTES = 120 << 10;
 
+  /** A larger file may not be read again within the deadline of one chunk. */
+  private static final long CHECKED_WITH_FOOTER_BYTES = 512 << 20;
+
   private final Source source;
   private final MemorySegment mapping;
   private final MemorySegment body;
@@ -196,8 +199,17 @@ public final class StoredFile {
     return body;
   }
 
-  /** A copy of a stretch of the file with its frame. What it has of the body is checked. */
+  /**
+   * A copy of a stretch of the file with its frame, checked. The footer takes a reading of the
+   * whole file, which a copy that has come so far finds in the cache.
+   */
   public byte[] copyOfWhole(long offset, int bytes) {
+    if (offset < HEADER_BYTES && !hasSoundHeader()) {
+      throw damaged("its header has changed");
+    }
+    if (offset + bytes == mapping.byteSize() && size() <= CHECKED_WITH_FOOTER_BYTES) {
+      checkWhole();
+    }
     long from = Math.clamp(offset - HEADER_BYTES, 0, size());
     long to = Math.clamp(offset + bytes - HEADER_BYTES, 0, size());
     load(from, to);
@@ -205,6 +217,13 @@ public final class StoredFile {
       check(from, to - from);
     }
     return source.whole.asSlice(offset, bytes).toArray(FileFormat.BYTE);
+  }
+
+  private boolean hasSoundHeader() {
+    MemorySegment zeros = mapping.asSlice(16, HEADER_BYTES - 16);
+    return frameDamage().isEmpty()
+        && (formatVersion() == FileFormat.VERSION || isReleasedFormat())
+        && zeros.mismatch(MemorySegment.ofArray(new byte[HEADER_BYTES - 16])) < 0;
   }
 
   /** The file with its frame, unchecked: whoever receives a copy verifies it. */

@@ -155,6 +155,21 @@ class FileStoreTest {
     }
   }
 
+  /** In the magic, the version, the header's zeros and the footer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 40, -1})
+  void silentFlipInTheFrameIsNeverCopied(int offset) {
+    var store = FileStore.durable(folder);
+    FileRef ref = write(store);
+    StoredFile file = store.open(ref);
+    long at = Math.floorMod(offset, ref.getBytes());
+    BitRot.flip(store.path(ref.getName()), at * 8);
+
+    assertThrows(SeqshardException.class, () -> file.copyOfWhole(at, 1));
+
+    assertFalse(store.holds(ref));
+  }
+
   @Test
   void silentFlipFailsOnlyReadsOfItsBlockAndThenTheFileIsNotHeld() {
     var store = FileStore.durable(folder);
