@@ -1,5 +1,6 @@
 package org.seqshard.ingest.purge;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -8,6 +9,7 @@ import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.common.Disk;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.build.Tries;
+import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.wire.SweepResult;
 import org.seqshard.wire.SweepTask;
 
@@ -58,6 +60,7 @@ public final class Sweeper {
       boolean records = catalog.holdsPurgedRecords();
       boolean clean = old.isEmpty() && !records && !(earlierWork && task.getErased());
       if (clean || waited >= task.getWaitSeconds()) {
+        Uncheck.run(this::finishDeleting);
         store.awaitUnmapped();
         String[] setAside = store.setAsideFolder().toFile().list();
         int left = old.size() + (setAside == null ? 0 : setAside.length);
@@ -65,5 +68,12 @@ public final class Sweeper {
       }
       Tries.pause(LOOK_EVERY);
     }
+  }
+
+  /** The syncs keep a power loss from bringing files back. A start deletes staged ones again. */
+  private void finishDeleting() throws IOException {
+    Workspace.deleteLeftovers();
+    Disk.sync(store.folder());
+    Disk.sync(store.setAsideFolder().resolveSibling("."));
   }
 }

@@ -2,7 +2,9 @@ package org.seqshard.ingest.transfer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.seqshard.common.Disk;
 import org.seqshard.index.store.FileStore;
 import org.slf4j.Logger;
@@ -12,16 +14,27 @@ import org.slf4j.LoggerFactory;
 public record Workspace(FileStore store) implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
 
+  private static final Set<Path> UNDELETED = ConcurrentHashMap.newKeySet();
+
   public static Workspace within(Path parent) {
     return new Workspace(FileStore.scratch(parent.resolve(UUID.randomUUID().toString())));
   }
 
-  /** What cannot be deleted now goes at the node's next start. */
+  /** What cannot be deleted now goes at the next purge, or the node's next start. */
   public static void delete(Path folder) {
     try {
       Disk.delete(folder);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", folder, e.toString());
+      UNDELETED.add(folder);
+    }
+  }
+
+  /** Tries again what this process could not delete, and throws if any of it stays. */
+  public static void deleteLeftovers() throws IOException {
+    for (Path folder : Set.copyOf(UNDELETED)) {
+      Disk.delete(folder);
+      UNDELETED.remove(folder);
     }
   }
 

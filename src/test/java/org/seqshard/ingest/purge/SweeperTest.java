@@ -1,10 +1,15 @@
 package org.seqshard.ingest.purge;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +25,7 @@ import org.seqshard.cluster.catalog.StateHold;
 import org.seqshard.common.api.Change;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.LoadCluster;
+import org.seqshard.ingest.transfer.Workspace;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.wire.Command;
@@ -56,6 +62,28 @@ class SweeperTest {
         SweepTask.newBuilder().setIndex(purge).setWaitSeconds(1).setErased(!hasFiles).build();
 
     assertEquals(1, new Sweeper(view, store, () -> {}).run(task).getOldFiles());
+  }
+
+  /** Not even root can delete a file of /proc. */
+  @Test
+  void sweepFailsWhileStagedFilesCannotBeDeleted() throws IOException {
+    Path undeletable = Path.of("/proc/self");
+    assumeTrue(Files.exists(undeletable));
+    var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
+    var sweeper =
+        new Sweeper(catalog.at("a"), FileStore.scratch(folder.resolve("files")), () -> {});
+    Path uploads = Files.createSymbolicLink(folder.resolve("uploads"), undeletable);
+    try {
+      Workspace.delete(uploads.resolve("comm"));
+
+      assertThrows(UncheckedIOException.class, () -> sweeper.run(SweepTask.getDefaultInstance()));
+    } finally {
+      Files.delete(uploads);
+    }
+
+    Path staged = Files.createDirectories(uploads.resolve("comm"));
+    assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
+    assertFalse(Files.exists(staged));
   }
 
   private static String write(FileStore store, int content) {

@@ -1,0 +1,13 @@
+# A purge exits with 0 though a staged file could not be deleted
+
+**State:** fixed
+
+**Test:** `SweeperTest.sweepFailsWhileStagedFilesCannotBeDeleted`
+
+Read in the code by an independent model-run tester of the operator's tools, and shown only by the test, which failed before.
+
+**Cause.** A node that could not delete an upload, a template or a build's files logged that and forgot them. A purge lists only stored files.
+
+**Fix.** The node remembers such folders. A purge or `--verify` deletes them again, and reports the node if that fails.
+
+The same reader saw that deletions were not synced, so a power loss just after a purge could bring files back. The folders are synced now. That has no test.
