@@ -31,6 +31,18 @@ The same again once loads were charged too, with `c1e3b72`. The machine was not 
 | a satellite | 5.69, 5.96, 7.52 | 6.04, 6.24, 5.13 | 1.01 |
 | CPU seconds of the whole run | 262, 251, 237 | 282, 276, 254 | 1.10 |
 
+And once all budgets shared one room, which adds a lock to each lease of over 64 KiB, with `a1d8e5f`. The machine was quiet. Our second run was the worst of the six.
+
+| | 0.2.0 | `a1d8e5f` | medians |
+| --- | --- | --- | --- |
+| wait at 500 a second, p50, ms | 1.61, 1.70, 1.85 | 1.63, 2.11, 1.62 | 0.96 |
+| the same, p99 | 10.15, 10.76, 10.90 | 9.54, 12.40, 9.54 | 0.89 |
+| CPU ms, a single motif in promoters | 4.66, 4.80, 4.91 | 4.22, 5.18, 5.21 | 1.08 |
+| a repeat in promoters | 5.06, 5.31, 5.16 | 4.91, 4.17, 5.00 | 0.95 |
+| a repeat in genes | 13.76, 17.31, 14.50 | 9.81, 15.70, 10.39 | 0.72 |
+| a satellite | 4.53, 5.20, 6.96 | 5.75, 6.60, 6.76 | 1.27 |
+| CPU seconds of the whole run | 256, 254, 264 | 247, 279, 253 | 0.99 |
+
 An earlier comparison, with `a8e0080`, gave these CPU ms, again 0.2.0 first:
 
 | | 0.2.0 | `a8e0080` |
