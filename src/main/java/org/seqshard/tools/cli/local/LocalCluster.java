@@ -178,6 +178,16 @@ public final class LocalCluster implements AutoCloseable {
     Patience.await(Duration.ofSeconds(2), () -> node.running().isPresent());
   }
 
+  /** Whether the cluster is rewriting an earlier release's files, and nothing else is wrong. */
+  private static boolean migrates(Client client, URI node) {
+    try {
+      var status = client.send(node, Call.get("/v1/status")).json(ClusterStatus.class);
+      return status.problems().equals(List.of(ClusterStatus.MIGRATING));
+    } catch (SeqshardException _) {
+      return false;
+    }
+  }
+
   private static void await(
       NodeProcess node,
       LocalLayout layout,
@@ -190,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
         Patience.await(
             STARTING,
             () -> stage.test(readiness, url) || node.running().isEmpty(),
-            () -> readiness.migrates(url));
+            () -> migrates(readiness.client(), url));
     if (!reached || (!mayStop && node.running().isEmpty())) {
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
