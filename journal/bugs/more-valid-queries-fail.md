@@ -26,4 +26,6 @@ The last seven were mended later; four of them came from another independent mod
 
 **Cost.** Such a query is parsed twice when it is first planned.
 
-**Left.** In `FROM ((SELECT a FROM t) ORDER BY b)` the key must be one of the selected columns; the error says that `b` is not there.
+**A regression.** An independent model-run tester of the fixes found that the added `SELECT *` hid the columns that a lone `SELECT` leaves out. In `LATERAL ((SELECT name FROM regions) ORDER BY chrom_start LIMIT 1)` the key then read the outer row, in silence. Such a `SELECT` now loses its parentheses instead.
+
+**Left.** In a `FROM`, an `ORDER BY` directly after a parenthesis that has its own `ORDER BY` or `LIMIT` is a syntax error. The manual says so.

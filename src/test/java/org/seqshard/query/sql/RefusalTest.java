@@ -137,6 +137,7 @@ class RefusalTest {
           SELECT 1 FROM samples a CROSS JOIN samples b JOIN regions USING (sample) => Several tables on one side
           SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT  'a') LIMIT 2) t WHERE nope => column 82
           SELECT * FROM ((SELECT nope FROM samples) UNION (SELECT 'a') LIMIT 2) t => column 24
+          SELECT * FROM ((SELECT sample FROM samples LIMIT 2) ORDER BY 1) t => SELECT * FROM
           SELECT contigs AS bases, bases FROM samples ORDER BY bases => ambiguous
           SELECT t.bases FROM regions t => no column "bases"
           SELECT 1 FROM regions a JOIN regions b ON inside(a.locus, b.locus) OR a.name = b.name JOIN samples s USING (sample) => Several tables on one side

@@ -625,6 +625,8 @@ class StandardMeaningTest {
           SELECT * FROM ((SELECT bases FROM samples ORDER BY 1) LIMIT 1) => 10
           SELECT * FROM ((SELECT ')' AS x) UNION ALL SELECT '(' ORDER BY x OFFSET 1) a, (((VALUES 1) UNION (VALUES 2)) ORDER BY 1 LIMIT 1) b => ) 1
           SELECT n FROM samples s, LATERAL ((SELECT s.bases AS n) UNION (SELECT 20) ORDER BY n LIMIT 1) WHERE contigs = 1 => 10; 20
+          SELECT DISTINCT g.name FROM regions p, LATERAL ((SELECT name FROM regions WHERE sample = p.sample) ORDER BY chrom_start DESC LIMIT 1) g => g3; null
+          SELECT * FROM ((( SELECT sample FROM samples)) ORDER BY bases LIMIT 1) => B
           """)
   void queryThatStartsWithAParenthesisTakesOrderAndLimit(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);

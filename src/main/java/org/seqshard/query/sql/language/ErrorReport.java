@@ -26,6 +26,7 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
       Pattern.compile(
           "(Column|Object|Table|Unknown identifier) '(.*?)'( not found.*)?", Pattern.DOTALL);
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+  private static final Pattern SUBQUERY = Pattern.compile("(?i)\\( *+(select|with)\\b");
   private static final Pattern ALIAS = Pattern.compile("(?i)\\b(?:as|with) (\\w+)");
   private static final Pattern SLOT = Pattern.compile("`?\\$(text|integer)`?\\(\\d+\\)");
 
@@ -53,7 +54,11 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
     if (message.startsWith("Encountered \"<EOF>") || !token.find(offset)) {
       return error(text.length(), ErrorCode.BAD_QUERY, "The query ends too early.");
     }
-    if (message.startsWith("Non-query")) {
+    if (token.group().equalsIgnoreCase("order")
+        && SUBQUERY.matcher(text.substring(0, offset)).find()) {
+      message =
+          "The syntax goes wrong at \"ORDER\". To sort a query that has its own ORDER BY or LIMIT, write (SELECT * FROM (...) ORDER BY ...)";
+    } else if (message.startsWith("Non-query")) {
       message = "A query starts with SELECT, WITH or EXPLAIN";
     } else if (message.startsWith("Encountered")
         || message.startsWith("Incorrect")

@@ -3,6 +3,7 @@ package org.seqshard.query.sql.shape;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public record Shape(Form form, List<Object> values, SourceMap source) {
   private static final Pattern ORDER_OR_LIMIT =
       Pattern.compile("(?i)(order|limit|offset|fetch)\\b");
   private static final Pattern INNER_QUERY =
-      Pattern.compile("(?i)( ?\\()++ ?(select|with|values)\\b");
+      Pattern.compile("(?i)( *+\\()++ *+(select|with|values)\\b");
   private static final String SELECT = "SELECT * FROM (";
 
   /**
@@ -45,18 +46,29 @@ public record Shape(Form form, List<Object> values, SourceMap source) {
   public @Nullable Shape withSelectBefore(int clause) {
     String text = form.text;
     Deque<Integer> open = new ArrayDeque<>();
+    int lastOpen = 0;
     Matcher token = QUOTED_OR_PARENTHESIS.matcher(text).region(0, clause);
     while (token.find()) {
       if (token.group().equals("(")) {
         open.push(token.end());
       } else if (token.group().equals(")")) {
-        open.poll();
+        lastOpen = Objects.requireNonNullElse(open.poll(), 0);
       }
     }
     if (open.isEmpty()
         || !ORDER_OR_LIMIT.matcher(text).region(clause, text.length()).lookingAt()
         || !INNER_QUERY.matcher(text).region(open.element(), clause).lookingAt()) {
       return null;
+    }
+    int close = text.substring(0, clause).stripTrailing().length() - 1;
+    if (text.regionMatches(true, clause, "order", 0, "order".length())
+        && text.charAt(close) == ')'
+        && text.substring(open.element(), lastOpen - 1).isBlank()) {
+      // The keys may be columns that a lone SELECT leaves out, so its parentheses go instead.
+      char[] bare = text.toCharArray();
+      bare[lastOpen - 1] = ' ';
+      bare[close] = ' ';
+      return new Shape(new Form(new String(bare), form.holes), values, source);
     }
     return with(clause, ")").with(open.element(), SELECT);
   }
