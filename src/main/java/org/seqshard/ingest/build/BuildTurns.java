@@ -43,11 +43,15 @@ public final class BuildTurns {
   /** A turn that has lasted longer has made too much to give up. */
   private static final Duration GIVES_WAY_WITHIN = Duration.ofMinutes(1);
 
+  /** For the client to come back, or another node to take over. */
+  private static final Duration WORK_KEPT_FOR = Duration.ofSeconds(10);
+
   private final Catalog catalog;
   private final NodeCalls calls;
   private final Semaphore own = new Semaphore(1, true);
+  private volatile long keptUntilNanos = System.nanoTime();
 
-  /** A registered build. Closing it ends the build, unless a commit has. */
+  /** A registered build. Closing it ends the build, unless a commit has or its work is kept. */
   public final class Turn implements AutoCloseable {
     private BuildRecord build;
     private boolean resumed;
@@ -78,6 +82,18 @@ public final class BuildTurns {
 
     /** Tries as {@link Tries} does. A turn that was taken over meanwhile is waited for again. */
     public <T> T keepTrying(Supplier<T> attempt) {
+      try {
+        return tryAll(attempt);
+      } catch (SeqshardException e) {
+        // Or a builder that was cut off would throw all work away as soon as it is back.
+        if (e.code() == ErrorCode.NO_QUORUM || e.code() == ErrorCode.OUTCOME_UNKNOWN) {
+          keptUntilNanos = System.nanoTime() + WORK_KEPT_FOR.toNanos();
+        }
+        throw e;
+      }
+    }
+
+    private <T> T tryAll(Supplier<T> attempt) {
       return Tries.run(
           () -> {
             giveWayIfFailing();
@@ -249,7 +265,7 @@ public final class BuildTurns {
   public void endAbandoned() {
     Optional<BuildRecord> seen = catalog.current().build().filter(this::isOwn);
     // Read in this order: a build seen before a moment when nobody had a turn is nobody's.
-    if (seen.isPresent() && own.availablePermits() > 0) {
+    if (seen.isPresent() && own.availablePermits() > 0 && System.nanoTime() - keptUntilNanos >= 0) {
       var end = EndBuild.newBuilder().setBuild(seen.get().getId());
       var _ = catalog.submit(Command.newBuilder().setEndBuild(end));
     }

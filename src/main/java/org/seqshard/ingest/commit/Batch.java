@@ -157,6 +157,9 @@ final class Batch {
         members.get(i).owner().requireUploads(built.get(i));
         requireNoneAtFault(built.get(i), failure);
       } catch (SeqshardException e) {
+        if (e.code() == ErrorCode.NO_QUORUM) {
+          return e;
+        }
         dismissed.put(members.get(i), Optional.of(e));
       }
     }

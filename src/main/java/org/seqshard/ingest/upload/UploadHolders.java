@@ -40,6 +40,8 @@ public final class UploadHolders {
     List<Upload> missed = ask(uploads, Upload::getNode, IngestBlockingStub::holdUploads);
     List<Upload> lost = ask(missed, Upload::getSecondNode, IngestBlockingStub::holdUploads);
     if (!lost.isEmpty()) {
+      // It may be this node that is cut off, and uploads that are sent again start a build afresh.
+      catalog.hold().close();
       throw Receipts.lost(lost);
     }
   }
