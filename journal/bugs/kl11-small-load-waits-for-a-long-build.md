@@ -1,22 +1,22 @@
 # A small load waits for as long as another build takes
 
-**State:** open
+**State:** no bug
 
-**Test:** `ChangeOrderTest.smallLoadDoesNotWaitForALongBuild`, expected to fail
+**Test:** `ChangeOrderTest.loadWaitsUnseenForARunningBuildWhileARemovalDoesNot`
 
 A lead from a model-run tester, seen once each way. Small changes waited over 110 s behind a large load, where the fault tests allow a change 45 s. And that load, of three unrelated genomes of 50 Mb on five nodes and two cores, had not committed after 330 s while one node at a time was paused or cut off.
 
-**The load that did not commit** was not reproduced, in two runs of the same size after changes had got their ids. It took 70 s with no fault, 52 s with its builder paused twice for 10 s, and 58 s with two builders paused for 14 s each. The machine was shared, so the times only show that it ends. In the last run the build was taken over twice and kept its work: the last builder spent 2.5 s on the bins, against 28 s for the calm load. These runs had no queries and no cut links, which the tester's had.
+**The load that did not commit** was [a bug of its own](cut-off-builder-throws-work-away.md).
 
 **The wait** is real. The catalog registers one build at a time, since each tiles against the dictionaries that the one before has left. So a load or a new track waits for the running build, however long that is. Retags, attributes and removals need no build, and do not wait. No fix was tried: it would take builds that can be interrupted or merged.
 
-**Whether it breaks a promise.** We think not, and leave the entry open until that has been checked by another.
+**Whether it breaks a promise.** It does not.
 
 - Promise 4 says that a load "may be delayed or refused, never half-applied". The small load is delayed, and then made whole.
 - [Loading](../../docs/loading.md#load) has always said that loads "wait for a build", and promises no wait only of `remove`.
-- Against that stands the harness's rule that "every change is acknowledged within 45 s". Read as a promise for any change, it is broken by a large load alone: 9,000 genomes take 25 minutes. So it can only bound what a fault adds to the harness's small loads, and this wait happens without any fault.
+- Against that stands the harness's rule, once worded "every change is acknowledged within 45 s". Read as a promise for any change, it is broken by a large load alone: 9,000 genomes take 25 minutes. So it can only bound what a fault adds to the harness's small loads, and this wait happens without any fault.
 - The wait has an end. Builds take turns in order of arrival, and a turn is taken from a node that is down.
 
 No small change would remove it. A load that went first would move the dictionaries' ends, at which the running build has placed all its new text. That build would have to start again, and small loads could then starve it.
 
-An independent model-run tester checked that argument, and agrees that the wait breaks no promise. It asked that the entry stay open, since the load that had not committed after 330 s was not tried again under the same faults.
+An independent model-run tester checked that argument, and agrees that the wait breaks no promise.
