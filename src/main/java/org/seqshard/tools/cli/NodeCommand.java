@@ -1,8 +1,11 @@
 package org.seqshard.tools.cli;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
@@ -32,6 +35,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node of a cluster of real machines.")
 final class NodeCommand implements Callable<Integer> {
+  private static final int CONNECTING_MILLIS = 2000;
+
   @Option(names = "--dir", paramLabel = "D", required = true, description = "The node's folder.")
   private Path dir = Path.of("");
 
@@ -146,11 +151,9 @@ final class NodeCommand implements Callable<Integer> {
   private NodeSetup setup(Addresses addresses, Optional<FoundingMark> mark) throws IOException {
     seeds.forEach(NodeCommand::checkSeed);
     Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
-    if (!create && !Files.exists(secret)) {
-      throw bad(
-          "There is no "
-              + secret
-              + ". To join a cluster, copy its secret there. To found one, add --create.");
+    // Not "!exists", which also holds if the disk fails.
+    if (Files.notExists(secret)) {
+      requireFirstOfItsCluster(secret);
     }
     Optional<Founding> founding = Optional.empty();
     if (create) {
@@ -163,6 +166,30 @@ final class NodeCommand implements Callable<Integer> {
         dir, addresses, zone, cacheBytes(), readOrMake(secret), toAsk, founding, recover);
   }
 
+  /**
+   * A seed that runs has a secret already, and could never tell a node with another of its cluster.
+   */
+  private void requireFirstOfItsCluster(Path secret) {
+    String advice = "There is no " + secret + ". To join a cluster, copy its secret there. ";
+    if (!create) {
+      throw bad(advice + "To found one, add --create.");
+    }
+    if (seeds.stream().anyMatch(NodeCommand::listens)) {
+      throw bad(advice + "A --join node is running, so to found a new one, leave out --join.");
+    }
+  }
+
+  private static boolean listens(String seed) {
+    var address = HostAndPort.fromString(seed);
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()), CONNECTING_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Nodes that others reach on loopback share one machine, which gains nothing by more copies. */
   private long cacheBytes() throws IOException {
     if (cacheBytes != null) {
@@ -173,7 +200,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   private static String readOrMake(Path file) throws IOException {
-    if (!Files.exists(file)) {
+    if (Files.notExists(file)) {
       OwnerOnly.folder(file.toAbsolutePath().resolveSibling(""));
       OwnerOnly.write(file, Tokens.generate() + "\n");
     }

@@ -131,6 +131,38 @@ class NodeCommandTest {
     assertTrue(said.contains("db1"), said);
   }
 
+  /** A link to itself fails a look-up as a failing disk does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--create", "--recover"})
+  void secretThatCannotBeLookedUpIsNotTakenForMissing(String option, @TempDir Path folder)
+      throws IOException {
+    Path secret = Files.createSymbolicLink(folder.resolve("secret"), Path.of("secret"));
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String port = "--peer-port=" + taken.getLocalPort();
+
+      assertEquals(ExitCode.FAILED, Main.run("node", option, "--dir=" + folder, port));
+    }
+    assertTrue(Files.isSymbolicLink(secret));
+  }
+
+  @Test
+  void founderMakesNoSecretBesideASeedThatRuns(@TempDir Path folder) throws IOException {
+    try (var seed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      int exitCode =
+          Main.run(
+              "node",
+              "--create",
+              "--dir=" + folder,
+              "--peer-port=" + taken.getLocalPort(),
+              "--join=127.0.0.1:" + seed.getLocalPort());
+
+      assertEquals(ExitCode.BAD_REQUEST, exitCode);
+    }
+    assertFalse(Files.exists(folder.resolve("secret")));
+    assertFalse(Files.exists(folder.resolve("token")));
+  }
+
   @Test
   void firstStartThatFailsLeavesNoMarkOfAFounding(@TempDir Path folder) throws IOException {
     Path tokens = folder.resolve("tokens");
