@@ -16,6 +16,9 @@ public final class HeapRoom {
   /** As the body, as its strings, and as the records that are made of them. */
   private static final int COPIES_OF_A_CHANGE = 3;
 
+  /** An attribute is two values. While its commit is applied, it has copies in several maps. */
+  private static final int CHANGE_VALUE_BYTES = 224;
+
   final long heapBytes;
   private final AtomicLong heldBytes = new AtomicLong();
   private final Map<ChangeLease, Long> changes = new HashMap<>();
@@ -74,7 +77,7 @@ public final class HeapRoom {
      * TOO_LARGE if that cannot be had.
      */
     public void reach(long jsonBytes, long values) {
-      long bytes = COPIES_OF_A_CHANGE * jsonBytes + Json.VALUE_BYTES * values;
+      long bytes = COPIES_OF_A_CHANGE * jsonBytes + CHANGE_VALUE_BYTES * values;
       if (bytes <= MemoryBudget.SMALL_BYTES) {
         return;
       }

@@ -12,9 +12,6 @@ import java.io.UncheckedIOException;
 
 /** JSON as the HTTP API spells it: names in snake case, and nulls left out. */
 public final class Json {
-  /** The heap of a short string, and of its entries in a map and in a copy of that map. */
-  public static final int VALUE_BYTES = 128;
-
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -76,6 +76,14 @@ class HeapRoomTest {
     assertEquals(768 * MIB, room.freeBytes());
   }
 
+  @Test
+  void changeOfMoreAttributesThanTheHeapHoldsIsRefused() {
+    try (ChangeLease sheet = room.new ChangeLease()) {
+      sheet.reach(16 * MIB, 2 * 1_500_000);
+      assertEquals(ErrorCode.TOO_LARGE, failure(() -> sheet.reach(19 * MIB, 2 * 1_800_000)));
+    }
+  }
+
   private ChangeLease change(long mebibytesOfJson) {
     ChangeLease lease = room.new ChangeLease();
     lease.reach(mebibytesOfJson * MIB, 0);

@@ -19,6 +19,9 @@ record ConvertRoute(Admission admission) {
   /** As the body, as text while it is parsed, as a value, and escaped or encoded for the answer. */
   private static final int COPIES_OF_A_BODY = 12;
 
+  /** A short string with its array, and its entries in a map and in that map's sorted copy. */
+  private static final int VALUE_BYTES = 128;
+
   /** Arrow starts each vector with room for some 4,000 values, and a map has three vectors. */
   private static final int ARROW_COLUMN_BYTES = 128 << 10;
 
@@ -36,8 +39,7 @@ record ConvertRoute(Admission admission) {
       throws IOException {
     ticket.setSql("(converting an answer)");
     try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The answer to convert")) {
-      memory.take(
-          (long) COPIES_OF_A_BODY * body.length + Json.VALUE_BYTES * Json.countValues(body));
+      memory.take((long) COPIES_OF_A_BODY * body.length + VALUE_BYTES * Json.countValues(body));
       Result result = Json.readRequest(body, AnswerBody.class).result();
       if (format == OutputFormat.ARROW) {
         memory.take((long) ARROW_COLUMN_BYTES * result.headings().size());
