@@ -45,12 +45,15 @@ So the catalog with queries and a load came near the brink, but we did not get i
 
 **Fix.** All budgets draw on [one room](../../docs/architecture.md#the-room-in-the-heap), which shrinks by the catalog's weight. A change is charged as it is read, and before it is parsed. An export is charged for its list of contigs. One of very many contigs waits for memory, where it could get 429 in mid-transfer.
 
-**Tries.** Scaling each budget down would have lowered one query's limit; a common room leaves it whole. The first room refused the million contigs, which had loaded. So one task that could never fit now gets half the slack.
+**Tries.** Scaling each budget down would have lowered one query's limit; a common room leaves it whole. The first room refused the million contigs, which had loaded. So one task that could never fit now gets an eighth of the heap more.
 
-**Cost.** Beside the fullest catalog a task has about 500 MiB and not 704, and more queries get 429. The weight counts a retagged record in full, though it shares its text until the next start. Large changes that come together may have to be sent again.
+**Two regressions**, which an independent model-run tester found. Retags of samples with many short attributes weighed so much that the room fell to 140 MiB, and an idle node answered a sort with 429. And a lone listing waited for the part of the room that its own streams held. So the room has a floor of 448 MiB, a user's share is again reckoned from the gateway's budget alone, and a listing that has begun does not wait for the room. The table was made before this, with a room of 370 MiB.
+
+**Cost.** Beside the fullest catalog a task has 576 MiB and not 704, and more queries get 429. The weight counts a retagged record in full, though it shares its text until the next start. Large changes that come together may have to be sent again.
 
 **Left.**
 
 - Charges are estimates at the places that grow. An allocation that we overlooked would still [go from node to node](work-that-ended-a-node-goes-to-the-next.md).
+- Beside the fullest catalog the floor leaves about 120 MiB of slack, which listings that have begun can use up. One of many short attributes can [weigh still more](catalog-has-no-bound.md).
 - Only the slack covers the voters' copies of a command of up to 32 MiB, and the records of ended versions that a long query still holds.
 - A family near 2^28 bases of distinct text, all in short pieces, may need over 704 MiB and be refused. That was not run.

@@ -33,9 +33,9 @@ public final class HeapRoom {
     catalogBytes = bytes;
   }
 
-  /** Never nothing, or a catalog that is too large for its heap could not be made smaller. */
+  /** Never less than the gateway's budget and some streams, so that one query keeps its limit. */
   long totalBytes() {
-    return Math.max(heapBytes / 8, heapBytes / 4 * 3 - catalogBytes);
+    return Math.max(heapBytes / 16 * 7, heapBytes / 4 * 3 - catalogBytes);
   }
 
   long freeBytes() {

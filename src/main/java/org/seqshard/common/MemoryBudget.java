@@ -83,14 +83,14 @@ public final class MemoryBudget {
 
   /** What one user gets of a budget that nobody else uses. */
   private long userBytes() {
-    return Math.min(totalBytes, room.totalBytes()) / (TIMES_THE_FREE + 1) * TIMES_THE_FREE;
+    return totalBytes / (TIMES_THE_FREE + 1) * TIMES_THE_FREE;
   }
 
   private SeqshardException tooLarge(String holder) {
     return new SeqshardException(
         ErrorCode.TOO_LARGE,
         "%s needs more than the %,d MiB that a query may hold in memory. Select fewer rows or columns, aggregate first, or add a LIMIT."
-            .formatted(holder, Math.min(queryBytes, room.totalBytes()) >> 20));
+            .formatted(holder, queryBytes >> 20));
   }
 
   private static SeqshardException overloaded() {
@@ -177,9 +177,15 @@ public final class MemoryBudget {
                   });
     }
 
-    /** Listings that have begun may overdraw by a sixth, so that most never have to wait. */
+    /**
+     * Listings that have begun may overdraw by a sixth, so that most never have to wait. They never
+     * wait for the room, of which their own streams hold a part.
+     */
     private boolean mayTake(long bytes) {
-      long left = freeBytes() - bytes;
+      if (bytes > room.freeBytes() && !answerHasBegun.getAsBoolean()) {
+        return false;
+      }
+      long left = ownFreeBytes - bytes;
       long overdraft = overdraftBytes();
       return heldByUser.get(user) + bytes <= TIMES_THE_FREE * left
           || (answerHasBegun.getAsBoolean()
@@ -246,7 +252,7 @@ public final class MemoryBudget {
     }
 
     private synchronized boolean wouldBeTooLarge(long bytes) {
-      return heldBytes + bytes > Math.min(queryBytes, room.totalBytes())
+      return heldBytes + bytes > queryBytes
           || (claim != null && claim.heldBytes + stepsFor(bytes) > userBytes());
     }
 

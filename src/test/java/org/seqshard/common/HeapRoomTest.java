@@ -2,11 +2,11 @@ package org.seqshard.common;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -23,10 +23,10 @@ class HeapRoomTest {
   private final BulkMemory bulk = new BulkMemory(room, List.of(gateway, shards), Duration.ZERO);
 
   @Test
-  void budgetsTogetherLeaveAQuarterOfTheHeapBesideTheCatalog() {
+  void budgetsTogetherLeaveSlackBesideTheCatalog() {
     room.setCatalogBytes(FULLEST_CATALOG);
 
-    assertEquals(368, fill(gateway) + fill(shards));
+    assertEquals(448, fill(gateway) + fill(shards));
     assertEquals(ErrorCode.OVERLOADED, failure(() -> bulk.once(() -> take(10))));
     assertEquals(ErrorCode.OVERLOADED, failure(() -> change(1)));
   }
@@ -43,26 +43,44 @@ class HeapRoomTest {
   @Test
   void taskThatCannotFitBesideTheCatalogAndItsChangeIsRefused() {
     room.setCatalogBytes(FULLEST_CATALOG);
-    assertTrue(bulk.untilDone(() -> take(496)));
-    assertEquals(368 * MIB, room.freeBytes());
-    assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(497))));
+    assertTrue(bulk.untilDone(() -> take(576)));
+    assertEquals(448 * MIB, room.freeBytes());
+    assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(577))));
 
     try (var _ = change(10)) {
-      assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(496))));
+      assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(576))));
     }
     room.setCatalogBytes(0);
     assertTrue(bulk.untilDone(() -> take(704)));
   }
 
   @Test
-  void catalogThatIsTooLargeForItsHeapCanStillBeReadAndCutDown() {
+  void queryKeepsItsLimitBesideItsStreamsWhateverTheCatalogWeighs() {
     room.setCatalogBytes(900 * MIB);
+    shards.new Lease("Its streams").take(100 * MIB);
 
-    try (var census = gateway.new Lease("A census")) {
-      assertTrue(census.tryTake(50 * MIB));
-      assertFalse(census.tryTake(100 * MIB));
-      assertDoesNotThrow(() -> change(1));
-    }
+    assertTrue(queryTakes(false, 256, 60));
+    assertDoesNotThrow(() -> change(1));
+  }
+
+  @Test
+  void listingThatHasBegunNeverWaitsForItsOwnStreams() {
+    room.setCatalogBytes(FULLEST_CATALOG);
+    shards.new Lease("Its streams").take(256 * MIB);
+
+    assertTrue(queryTakes(true, 256, 60));
+  }
+
+  private boolean queryTakes(boolean begun, long... mebibytes) {
+    List<Boolean> taken = new ArrayList<>();
+    gateway.new Claim("ada", () -> begun, new Cancellation())
+        .run(
+            () -> {
+              for (long step : mebibytes) {
+                taken.add(gateway.new Lease("A step").tryTake(step * MIB));
+              }
+            });
+    return !taken.contains(false);
   }
 
   @Test
