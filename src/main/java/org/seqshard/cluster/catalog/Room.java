@@ -16,6 +16,9 @@ final class Room {
   /** Past this, earlier versions end unless they are pinned. */
   static final long HISTORY_BYTES = 256 << 20;
 
+  /** So they do past this, since a short attribute takes 150 bytes of heap for its 17 stored. */
+  private static final long HISTORY_ATTRIBUTES = 3_000_000;
+
   /** 10,000 samples with the longest description, of 17 KB, and a pinned earlier state of each. */
   static final long MOST_BYTES = 384 << 20;
 
@@ -26,7 +29,9 @@ final class Room {
 
   /** The oldest version that fits beside the newest and the pinned ones, with all after it. */
   static long firstThatFits(List<SampleRecord> records, Predicate<SampleRecord> isNewestOrPinned) {
-    long bytes = bytes(records.stream().filter(isNewestOrPinned).toList());
+    List<SampleRecord> kept = records.stream().filter(isNewestOrPinned).toList();
+    long bytes = bytes(kept);
+    long attributes = kept.stream().mapToLong(SampleRecord::getAttributesCount).sum();
     List<SampleRecord> latestFirst =
         records.stream()
             .filter(isNewestOrPinned.negate())
@@ -34,7 +39,8 @@ final class Room {
             .toList();
     for (SampleRecord record : latestFirst) {
       bytes += record.getSerializedSize();
-      if (bytes > HISTORY_BYTES) {
+      attributes += record.getAttributesCount();
+      if (bytes > HISTORY_BYTES || attributes > HISTORY_ATTRIBUTES) {
         return record.getUntilVersion();
       }
     }

@@ -317,6 +317,21 @@ class CatalogStateTest {
   }
 
   @Test
+  void retaggingManyShortAttributesKeepsTheCatalogWithinTheHeap() {
+    var wide = SampleRecord.newBuilder();
+    IntStream.range(0, 550).forEach(column -> wide.putAttributes("q" + column, "1"));
+    List<SampleRecord> cohort =
+        described(2000).stream()
+            .map(r -> r.toBuilder().clearAttributes().mergeFrom(wide.build()).build())
+            .toList();
+    CatalogState state = state();
+    for (int hour = 0; hour < 3; hour++) {
+      state = committed(state, Duration.ofHours(hour), cohort);
+    }
+    assertEquals(List.of(3L, 4L), retained(state));
+  }
+
+  @Test
   void fullCohortCanBeRetaggedBesideOnePinButNotTwo() {
     List<SampleRecord> cohort = described(10_000);
     CatalogState first = pinned(committed(state(), Duration.ZERO, cohort), "first");
