@@ -18,7 +18,7 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 **Cost.** A recovery from a minority is the one case where versions do not rise by one. A founder with seeds and a token file in a read-only folder waits for its seeds.
 
-**Two recoveries from one version** gave the same number, as a model-run tester who checked this entry pointed out. The test showed version 1000002 made after 1000003. The leap now grows by ten for each second since the version was made. A random leap, which the tester proposed, would make the numbers differ but could still go back. The date itself as the number was our first idea; files hold a version in 31 bits, so the growth starts anew every ten days. Six tests that expected exactly 1,000,000 now read the leap from the catalog, and require its start, its least length, and the versions after it.
+**Two recoveries from one version** gave the same number, as a model-run tester who checked this entry pointed out. The test showed version 1000002 made after 1000003. The leap first grew with the version's age. A tester of that fix recovered from two different versions, and the node that knew less leapt further. It now grows with the date, by one a second (`RecoveryTest`, which failed before). A random leap, which the tester proposed, would make the numbers differ but could still go back. The date itself as the number was our first idea; files hold a version in 31 bits, so the growth starts anew every 100 days. Seconds since the founding would need no new start, but upgraded clusters have no such date. Nor does any rule help a node that has missed two recoveries, each of which must leap beyond what its own lost voters may have made. Six tests that expected exactly 1,000,000 now read the leap from the catalog, and require its start, its least length, and the versions after it.
 
 **Left.** If the mark is lost too and the token is put back, the node answers from an empty cluster until another node starts. Waiting always for seeds would close that for a node that has some, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word.
 

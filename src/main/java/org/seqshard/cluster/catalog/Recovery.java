@@ -17,13 +17,10 @@ public final class Recovery {
   private static final long VERSION_LEAP = 1_000_000;
 
   /**
-   * The leap grows by one for each such time since the last version. So a second recovery from that
-   * version, which cannot know of the first, passes the numbers that were given out since.
+   * The leap grows by one each second, so a later recovery, which cannot know of an earlier one,
+   * passes the numbers given out since. It starts anew after this time: files have 31 bits for them.
    */
-  private static final Duration TICK = Duration.ofMillis(100);
-
-  /** The growth starts anew after this, since files have 31 bits for a version. */
-  private static final Duration GROWS_FOR = Duration.ofDays(10);
+  private static final Duration GROWS_FOR = Duration.ofDays(100);
 
   private Recovery() {}
 
@@ -59,8 +56,7 @@ public final class Recovery {
    * given out.
    */
   public static CatalogHead pastLostVersions(CatalogHead head, long millis) {
-    long age = Math.max(0, millis - head.getVersionsList().getLast().getCommittedMillis());
-    long length = VERSION_LEAP + age % GROWS_FOR.toMillis() / TICK.toMillis();
+    long length = VERSION_LEAP + Duration.ofMillis(millis % GROWS_FOR.toMillis()).toSeconds();
     var leap =
         VersionRecord.newBuilder()
             .setVersion(head.getVersion() + length)

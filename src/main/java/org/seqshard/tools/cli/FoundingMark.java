@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.common.OwnerOnly;
@@ -36,14 +37,23 @@ final class FoundingMark {
     return exists() || !Files.isWritable(file.resolveSibling("."));
   }
 
-  /** The nodes to ask, for a founder that is told of none. */
-  List<String> seeds() throws IOException {
-    List<String> voters = exists() ? Files.readAllLines(file) : List.of();
-    if (!voters.isEmpty()) {
-      LOG.info(
-          "With no --join, this node asks {}. If they are gone for good, delete {}.", voters, file);
+  /** The given seeds may be none, or the founder alone. */
+  List<String> addedTo(List<String> seeds) {
+    List<String> more = voters().stream().filter(voter -> !seeds.contains(voter)).toList();
+    if (!more.isEmpty()) {
+      LOG.info("This node also asks {}. If they are gone for good, delete {}.", more, file);
     }
-    return voters;
+    return Stream.concat(seeds.stream(), more.stream()).toList();
+  }
+
+  /** A sound folder needs no mark, so one that cannot be read stops no start. */
+  private List<String> voters() {
+    try {
+      return exists() ? Files.readAllLines(file) : List.of();
+    } catch (IOException e) {
+      LOG.warn("Cannot read which nodes have joined this one: {}", e.toString());
+      return List.of();
+    }
   }
 
   /** Leaves a mark that is there as it is. */

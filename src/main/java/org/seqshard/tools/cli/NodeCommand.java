@@ -161,7 +161,7 @@ final class NodeCommand implements Callable<Integer> {
       boolean mayBeLeftOver = mark.filter(FoundingMark::mayHaveFounded).isPresent();
       founding = Optional.of(new Founding(settings.settings(), token, mayBeLeftOver));
     }
-    List<String> toAsk = seeds.isEmpty() && mark.isPresent() ? mark.get().seeds() : seeds;
+    List<String> toAsk = mark.map(own -> own.addedTo(seeds)).orElse(seeds);
     return new NodeSetup(
         dir, addresses, zone, cacheBytes(), readOrMake(secret), toAsk, founding, recover);
   }

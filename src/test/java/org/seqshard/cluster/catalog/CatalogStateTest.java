@@ -415,15 +415,15 @@ class CatalogStateTest {
   @CsvSource({"4, 0", "1, 30"})
   void numbersThatARecoveryLeftOutEndNoVersion(int versions, int days) {
     var keep = Command.newBuilder().setKeepVersions(versions).setKeepDays(days);
-    CatalogState state = committed(state().apply(keep.build()), Duration.ofDays(99), List.of());
+    CatalogState state = committed(state().apply(keep.build()), Duration.ofDays(100), List.of());
     long millis = state.head().getVersionsList().getLast().getCommittedMillis();
     var head = Recovery.pastLostVersions(state.head(), millis);
     state = CatalogState.of(state.toImage().toBuilder().setHead(head).build());
 
-    state = committed(state, Duration.ofDays(100), List.of());
+    state = committed(state, Duration.ofDays(101), List.of());
     assertEquals(List.of(1L, 2L, 1_000_002L, 1_000_003L), retained(state));
     assertEquals(1, state.dataset(1_000_002).samples().size());
-    state = committed(state, Duration.ofDays(200), List.of());
+    state = committed(state, Duration.ofDays(201), List.of());
     assertEquals(days == 0 ? 2 : 1_000_003, retained(state).getFirst());
   }
 

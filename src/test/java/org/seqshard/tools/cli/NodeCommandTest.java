@@ -77,6 +77,8 @@ class NodeCommandTest {
       "--dir=" + dir,
       "--port=" + port,
       "--token-file=" + folder.resolve("token"),
+      // As when all nodes share one list.
+      emptied ? "--zone=" : "--join=127.0.0.1:" + (port + 1),
       secret
     };
     String[] other = {
