@@ -18,7 +18,8 @@ public final class Recovery {
 
   /**
    * The leap grows by one each second, so a later recovery, which cannot know of an earlier one,
-   * passes the numbers given out since. It starts anew after this time: files have 31 bits for them.
+   * passes the numbers given out since. It starts anew after this time: files have 31 bits for
+   * them.
    */
   private static final Duration GROWS_FOR = Duration.ofDays(100);
 

@@ -40,6 +40,7 @@ public final class Frontend {
   /** What is done only to a query that has failed without it. */
   private enum Retry {
     COMMAS_BELOW_USING,
+    COMMAS_BELOW_ON,
     INNER_NAMES
   }
 
@@ -73,7 +74,11 @@ public final class Frontend {
       }
       SqlNode plain =
           Desugar.of(
-              Trees.copy(Precedence.mended(parsed, retries.contains(Retry.COMMAS_BELOW_USING))),
+              Trees.copy(
+                  Precedence.mended(
+                      parsed,
+                      retries.contains(Retry.COMMAS_BELOW_USING),
+                      retries.contains(Retry.COMMAS_BELOW_ON))),
               shape.form().holes());
       SqlNode query = validator.validate(OuterTotals.moved(plain));
       MixedValues.check(validator, query);
@@ -93,7 +98,8 @@ public final class Frontend {
       }
       throw errors.of(e);
     } catch (Mistake e) {
-      if (validator.metAmbiguousUsing() && retries.add(Retry.COMMAS_BELOW_USING)) {
+      if ((validator.metAmbiguousUsing() && retries.add(Retry.COMMAS_BELOW_USING))
+          || (validator.metOuterNameInOn() && retries.add(Retry.COMMAS_BELOW_ON))) {
         return analyze(shape, metadata, checkpoint, retries);
       }
       throw errors.of(e);

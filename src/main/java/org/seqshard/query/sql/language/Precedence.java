@@ -2,11 +2,13 @@ package org.seqshard.query.sql.language;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.calcite.linq4j.Ord;
+import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlBinaryOperator;
@@ -19,6 +21,9 @@ import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +33,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Precedence extends SqlShuttle {
   private final boolean allUsing;
+  private final boolean allOn;
 
-  private Precedence(boolean allUsing) {
+  private Precedence(boolean allUsing, boolean allOn) {
     this.allUsing = allUsing;
+    this.allOn = allOn;
   }
 
   /**
    * @param allUsing whether to move an inner or LEFT join with USING too, which matters only if a
    *     table before the comma has its column as well
+   * @param allOn the same for one with ON, which matters only if {@link #mayMeanOuterRow}
    */
-  static SqlNode mended(SqlNode query, boolean allUsing) {
-    return Objects.requireNonNull(query.accept(new Precedence(allUsing)));
+  static SqlNode mended(SqlNode query, boolean allUsing, boolean allOn) {
+    return Objects.requireNonNull(query.accept(new Precedence(allUsing, allOn)));
   }
 
   @Override
@@ -53,6 +61,7 @@ final class Precedence extends SqlShuttle {
     return visited instanceof SqlJoin join
             && (join.isNatural()
                 || join.getJoinType().generatesNullsOnLeft()
+                || (allOn && join.getConditionType() == JoinConditionType.ON)
                 || (allUsing && join.getConditionType() == JoinConditionType.USING))
             && !hasLateral(join)
             && !namesTableBeforeComma(join)
@@ -66,6 +75,37 @@ final class Precedence extends SqlShuttle {
       return join.getLeft();
     }
     return join.getLeft() instanceof SqlJoin left ? beforeComma(left) : null;
+  }
+
+  /**
+   * Whether the join's ON has a name that both a table before the comma and an outer query have.
+   * SQL means the outer one.
+   */
+  static boolean mayMeanOuterRow(SqlValidatorImpl validator, SqlJoin join) {
+    SqlNode before = beforeComma(join);
+    if (before == null
+        || join.getConditionType() != JoinConditionType.ON
+        || !(validator.getJoinScope(join) instanceof DelegatingScope scope)) {
+      return false;
+    }
+    Set<String> tables = tableNames(before).collect(Collectors.toSet());
+    List<String> columns =
+        Objects.requireNonNull(validator.getNamespace(before)).getRowType().getFieldNames();
+    return Trees.all(join.getCondition())
+        .anyMatch(
+            node ->
+                node instanceof SqlIdentifier name
+                    && !name.isStar()
+                    && (name.isSimple() ? columns : tables).contains(name.names.getFirst())
+                    && isKnownTo(scope.getParent(), name));
+  }
+
+  private static boolean isKnownTo(SqlValidatorScope scope, SqlIdentifier column) {
+    try {
+      return scope.fullyQualify(column).namespace != null;
+    } catch (CalciteContextException _) {
+      return false;
+    }
   }
 
   /**

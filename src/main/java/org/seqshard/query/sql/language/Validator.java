@@ -101,6 +101,7 @@ final class Validator extends SqlValidatorImpl {
   private final IdentityHashMap<SqlValidatorNamespace, String> tableNames = new IdentityHashMap<>();
 
   private boolean metAmbiguousUsing;
+  private boolean metOuterNameInOn;
 
   Validator(CalciteCatalogReader tables) {
     super(
@@ -447,6 +448,12 @@ final class Validator extends SqlValidatorImpl {
   /** Calcite lets USING compare anything. */
   @Override
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
+    if (Precedence.mayMeanOuterRow(this, join)) {
+      metOuterNameInOn = true;
+      throw new Mistake(
+          join,
+          "This ON has a name that an outer query and a table before the comma both have. Give the tables aliases that differ, and name the table.");
+    }
     super.validateJoin(join, scope);
     for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
       if (SharedColumns.isAmbiguous(this, join, name, selects.element().getWhere())) {
@@ -485,6 +492,10 @@ final class Validator extends SqlValidatorImpl {
   /** If so, the query may be valid once its commas bind more loosely than USING. */
   boolean metAmbiguousUsing() {
     return metAmbiguousUsing;
+  }
+
+  boolean metOuterNameInOn() {
+    return metOuterNameInOn;
   }
 
   /** INTERSECT and EXCEPT compare their sides, which Calcite would make text of. */
