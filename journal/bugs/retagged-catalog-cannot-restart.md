@@ -1,6 +1,6 @@
 # Retags of a cohort with many attributes end the node, and it cannot start again
 
-**State:** partly fixed
+**State:** fixed
 
 **Test:** `CatalogStateTest.retaggingManyShortAttributesKeepsTheCatalogWithinTheHeap`
 
@@ -14,4 +14,4 @@ An independent model-run tester of the fixes found it. 9,000 samples with 220 sh
 
 **Cost.** 9,000 samples with 120 attributes keep one earlier state each, where three had fitted.
 
-**Left.** Nothing refuses pins of such states, or further loads of such samples. They need a larger heap, and no test shows that yet.
+**Pins and further loads** of such samples were not bounded by that. Growth past 3 million attributes in the newest and the pinned versions is now refused. They take 450 MB, which is what the heap has beside the room's floor, and are 333 for each of 9,000 samples. The test's last step covers it; no real node was run at that bound, and a retag there holds two copies for a moment.

@@ -16,8 +16,11 @@ final class Room {
   /** Past this, earlier versions end unless they are pinned. */
   static final long HISTORY_BYTES = 256 << 20;
 
-  /** So they do past this, since a short attribute takes 150 bytes of heap for its 17 stored. */
-  private static final long HISTORY_ATTRIBUTES = 3_000_000;
+  /**
+   * So they do past this, and then growth is refused: a short attribute takes 150 bytes of heap for
+   * its 17 stored, so these take 450 MB.
+   */
+  private static final long MOST_ATTRIBUTES = 3_000_000;
 
   /** 10,000 samples with the longest description, of 17 KB, and a pinned earlier state of each. */
   static final long MOST_BYTES = 384 << 20;
@@ -31,7 +34,7 @@ final class Room {
   static long firstThatFits(List<SampleRecord> records, Predicate<SampleRecord> isNewestOrPinned) {
     List<SampleRecord> kept = records.stream().filter(isNewestOrPinned).toList();
     long bytes = bytes(kept);
-    long attributes = kept.stream().mapToLong(SampleRecord::getAttributesCount).sum();
+    long attributes = attributes(kept);
     List<SampleRecord> latestFirst =
         records.stream()
             .filter(isNewestOrPinned.negate())
@@ -40,7 +43,7 @@ final class Room {
     for (SampleRecord record : latestFirst) {
       bytes += record.getSerializedSize();
       attributes += record.getAttributesCount();
-      if (bytes > HISTORY_BYTES || attributes > HISTORY_ATTRIBUTES) {
+      if (bytes > HISTORY_BYTES || attributes > MOST_ATTRIBUTES) {
         return record.getUntilVersion();
       }
     }
@@ -49,10 +52,17 @@ final class Room {
 
   /** A removal starts no record, and so always passes. */
   static void requireForEdit(CatalogState before, CatalogState after) {
-    long bytes = bytes(after.samples());
-    if (bytes > MOST_BYTES
-        && bytes > bytes(before.samples())
-        && after.samples().stream().anyMatch(r -> r.getFromVersion() > before.version())) {
+    if (after.samples().stream().noneMatch(r -> r.getFromVersion() > before.version())) {
+      return;
+    }
+    if (attributes(after.samples()) > Math.max(MOST_ATTRIBUTES, attributes(before.samples()))) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          ("The samples, in the newest and the pinned versions, would have more than the catalog's"
+                  + " %,d attributes. Unpin a version, or leave out some of the sheet's columns.")
+              .formatted(MOST_ATTRIBUTES));
+    }
+    if (bytes(after.samples()) > Math.max(MOST_BYTES, bytes(before.samples()))) {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
           ("The samples' descriptions, in the newest and the pinned versions, would take more than"
@@ -67,6 +77,10 @@ final class Room {
           ErrorCode.TOO_LARGE,
           "A cluster has at most %,d %ss. Remove one first.".formatted(MOST_NAMES, kind));
     }
+  }
+
+  private static long attributes(List<SampleRecord> records) {
+    return records.stream().mapToLong(SampleRecord::getAttributesCount).sum();
   }
 
   private static long bytes(List<SampleRecord> records) {

@@ -329,6 +329,10 @@ class CatalogStateTest {
       state = committed(state, Duration.ofHours(hour), cohort);
     }
     assertEquals(List.of(3L, 4L), retained(state));
+
+    state = committed(pinned(state, "a"), Duration.ofHours(3), cohort);
+    CatalogState full = pinned(state, "b");
+    assertTooLarge(() -> committed(full, Duration.ofHours(4), cohort));
   }
 
   @Test
