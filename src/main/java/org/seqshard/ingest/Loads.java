@@ -19,6 +19,7 @@ import org.seqshard.cluster.replica.FileCopy;
 import org.seqshard.common.Chores;
 import org.seqshard.common.HeapRoom;
 import org.seqshard.common.Json;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.BuildStatus;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
@@ -185,6 +186,15 @@ public final class Loads implements AutoCloseable {
    */
   public Outcome commit(Change change, Optional<Long> since, OpenChange open) {
     return commit(change, open, coordinator -> coordinator.runIfUnchangedSince(since));
+  }
+
+  /** For a change that cannot even be read. An earlier try may have made it. */
+  public static Outcome refuseUnlessMade(OpenChange open, SeqshardException refusal) {
+    return open.make(
+        () -> {
+          throw refusal;
+        },
+        Coordinator::told);
   }
 
   private Outcome commit(Change change, OpenChange open, Function<Coordinator, Outcome> run) {

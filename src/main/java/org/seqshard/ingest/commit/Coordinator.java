@@ -130,7 +130,7 @@ public final class Coordinator {
     var _ = own.confirm(state, state.version());
   }
 
-  private static Outcome told(ChangeOutcome outcome) {
+  public static Outcome told(ChangeOutcome outcome) {
     return new Outcome(outcome.getVersion(), outcome.getChanged());
   }
 

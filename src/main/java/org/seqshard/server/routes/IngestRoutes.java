@@ -13,10 +13,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.seqshard.common.BulkMemory;
+import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Foreground;
 import org.seqshard.common.HeapRoom;
 import org.seqshard.common.Json;
 import org.seqshard.common.MemoryBudget;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Change;
 import org.seqshard.common.api.ChangeRules;
 import org.seqshard.common.api.Outcome;
@@ -146,7 +148,16 @@ public record IngestRoutes(Loads loads, ChangeCalls changes) {
     try (HeapRoom.ChangeLease memory = HeapRoom.OF_HEAP.new ChangeLease()) {
       byte[] body = readCharged(exchange, memory);
       exchange.authorizeAgain();
-      memory.reach(body.length, Json.countValues(body));
+      try {
+        memory.reach(body.length, Json.countValues(body));
+      } catch (SeqshardException e) {
+        if (e.code() != ErrorCode.TOO_LARGE) {
+          throw e;
+        }
+        // If this is a repeat, its own records may have taken the room.
+        exchange.sendJson(changes.make(exchange, body, open -> Loads.refuseUnlessMade(open, e)));
+        return;
+      }
       commit(exchange, body);
     }
   }
