@@ -64,6 +64,16 @@ After the last round of fixes, 20,800 queries ran on the new seeds 8301 to 8304.
 
 After further fixes, 20,000 queries ran on the seeds 9301 to 9305, and 18,486 answers were compared. One differed and one query could not be planned; [both are mended](bugs/types-and-order-lost-in-rewrites.md). Three tripped the same assertion. Each of those divides by `nullif(5, 0)` or the like, which Calcite works out while the division keeps its nullable type. With assertions off, all three gave PostgreSQL's answer. Two were refused as "never meet" in a way that the test cannot confirm: a subquery tests `<` or `<>` between the samples of two loci that the outer query joins. That test is never true, but PostgreSQL answers.
 
+Those two kinds were then mended at their causes, [the assertion](bugs/simplifier-breaks-its-own-rules.md) and [the refusal](bugs/subquery-keeps-outer-loci-apart.md). Each run below has 2,000 queries for each seed. The queries that were not compared failed in PostgreSQL, or got a refusal that the test accepts.
+
+| code | seeds | compared | differed | failed the test otherwise |
+| --- | --- | --- | --- | --- |
+| before the mends | 11301 to 11310 | 18,414 | 0 | 5 assertions, 4 "never meet" |
+| after them | 12401 to 12410 | 18,439 | 0 | 0 |
+| after the fixes of names in generated code and of `log10` | 13501 to 13510 | 18,412 | 0 | 1 "never meet", since mended |
+
+On the code of the last row, 2,000 queries with unguarded divisions passed on seed 13520. So did 3,000 queries each, half of them with such divisions, on two builds that always choose all keys or only the asked keys for subqueries (seeds 13521 to 13524). An independent tester's five generators got some 8,000 answers from a real node. One differed, by the fault of PostgreSQL 15 in sorting by a `ROLLUP` key that is named above.
+
 The 17 scripts that showed the bugs of 0.2.0 in SQL all hold on the same code.
 
 Some 440 queries from the manual, the tests and variations of them also ran on a node of 0.2.0 and on one of the new code, to compare answers and scans. What that found is in `bugs/`. One loss stays: a `WITH` with `ORDER BY` and no `LIMIT` is now sorted, so `nearest` above it runs on one node.

@@ -13,4 +13,8 @@
 
 **Result.** The case fails without the fix.
 
-**Second fix.** `g.sample <> p.sample` by itself in such a subquery moved into the copy, below its grouping, and was still refused: 4 of 20,000 generated queries. `OuterValues` now marks the copy, and loci that are compared within it are not checked, since the rows themselves are. Two new cases failed without it, and the four queries now give PostgreSQL's answer.
+**Second fix.** `g.sample <> p.sample` by itself in such a subquery moved into the copy, below its grouping, and was still refused: 4 of 20,000 generated queries. `OuterValues` now marks the copy, and loci that are compared within it are not checked, since the rows themselves are. Two new cases failed without it, and the four queries now give PostgreSQL's answer. One of 20,000 more was still refused: under `NOT IN` the copy is joined to the rows by an inner join, which carried its condition over. No difference of two columns is now implied from a copy, and `KeptApart` takes no conditions from one that holds neither locus's table. The second alone was tried first, and did not do.
+
+**A regression.** An independent model-run tester of the fixes found that a subquery's own comparison of two outer loci moves into the copy too, and was then never checked. A copy is now passed over only if it has gained no comparison.
+
+**Left.** Loci that are kept apart and meet only through a third, as in `overlapping(a, g) AND overlapping(g, b)`, are not refused. The answer is SQL's: no rows.

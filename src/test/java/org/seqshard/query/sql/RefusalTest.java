@@ -138,6 +138,8 @@ class RefusalTest {
           SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT  'a') LIMIT 2) t WHERE nope => column 82
           SELECT * FROM ((SELECT nope FROM samples) UNION (SELECT 'a') LIMIT 2) t => column 24
           SELECT * FROM ((SELECT sample FROM samples LIMIT 2) ORDER BY 1) t => SELECT * FROM
+          SELECT (SELECT count(*) FROM regions g WHERE overlapping(a.locus, g.locus) AND overlapping(a.locus, b.locus)) FROM regions a, regions b WHERE a.sample = 'S1' AND b.sample = 'S2' => different samples
+          SELECT (SELECT count(*) FROM samples WHERE overlapping(a.locus, b.locus)) FROM regions a JOIN regions c ON overlapping(a.locus, c.locus), regions b WHERE a.sample <> b.sample => different samples
           SELECT contigs AS bases, bases FROM samples ORDER BY bases => ambiguous
           SELECT t.bases FROM regions t => no column "bases"
           SELECT 1 FROM regions a JOIN regions b ON inside(a.locus, b.locus) OR a.name = b.name JOIN samples s USING (sample) => Several tables on one side

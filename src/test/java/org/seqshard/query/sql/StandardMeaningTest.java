@@ -206,6 +206,22 @@ class StandardMeaningTest {
 
   @Test
   @ExpectedToFail
+  void rightJoinToAnIntersectOfAListIsPlanned() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT count(*) FROM regions r RIGHT JOIN (SELECT * FROM (VALUES 'g2', 'Z') t(a) INTERSECT SELECT name FROM regions) w ON w.a = r.name",
+        "1");
+  }
+
+  @Test
+  @ExpectedToFail
+  void subQueryReadsAColumnOfItsOuterUsing() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT count(*) FROM samples a JOIN samples b USING (sample) WHERE EXISTS (SELECT 1 FROM (VALUES 'A') v(x) WHERE x = sample)",
+        "1");
+  }
+
+  @Test
+  @ExpectedToFail
   void joinGuardsItsOwnKey() {
     KnownAnswersTest.assertBothModesGive(
         WITH_A_VALUE_THAT_FAILS
@@ -471,6 +487,7 @@ class StandardMeaningTest {
           SELECT sum((SELECT count(*) FROM samples WHERE a.sample < b.sample)) FROM regions a JOIN regions b ON overlapping(a.locus, b.locus) => 0
           SELECT count(*) FROM regions a JOIN regions b ON a.locus = b.locus WHERE NOT EXISTS (SELECT count(*) FROM samples WHERE a.sample <> b.sample HAVING count(*) > 0) => 4
           SELECT sum((SELECT count(*) FROM samples WHERE a.sample = 'A' AND b.sample = 'B')) FROM regions a JOIN regions b ON inside(a.locus, b.locus) => 0
+          SELECT count(*) FROM samples WHERE bases NOT IN (SELECT (SELECT max(n) FROM (SELECT DISTINCT chrom_start AS n FROM regions WHERE a.sample < b.sample)) FROM regions a JOIN regions b ON near(a.locus, b.locus, 2)) => 0
           """)
   void harmlessQueryIsNotRefused(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -595,6 +612,7 @@ class StandardMeaningTest {
           SELECT sum((score > 1)::int), count(CAST(score > 1 AS BIGINT)), true::int FROM regions => 2 3 1
           SELECT count(*) FILTER (WHERE NOT ((CASE WHEN concat(name, 'a') = nullif('x', 'x') THEN chrom END >= nullif('A', 'x') OR score > 1) AND chrom_end > 4)) FROM regions => 1
           SELECT lead(length(sample), 1, nullif(bases, 0)) OVER (ORDER BY sample), lag(bases::float, 1, nullif(length(sample), 0)) OVER (ORDER BY sample) FROM samples => 1 1.0; 10 30.0
+          SELECT covered_bases(CASE WHEN name = 'g1' THEN locus END), count(nullif(locus, locus)), count(coalesce(locus, NULL)), count(CASE WHEN score > 1 THEN NULL ELSE nearest(locus, 'gene') END) FROM regions => 10 0 4 2
           """)
   void validQueryIsPlanned(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);

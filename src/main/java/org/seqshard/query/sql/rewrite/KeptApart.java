@@ -27,7 +27,7 @@ import org.seqshard.wire.Field;
  * b.sample}, or by that between any columns that equalities tie to those two.
  */
 final class KeptApart {
-  private static final Set<SqlKind> DIFFERENCES =
+  static final Set<SqlKind> DIFFERENCES =
       Set.of(SqlKind.NOT_EQUALS, SqlKind.IS_DISTINCT_FROM, SqlKind.LESS_THAN, SqlKind.GREATER_THAN);
   private static final Set<SqlKind> EQUALITIES =
       Set.of(SqlKind.EQUALS, SqlKind.IS_NOT_DISTINCT_FROM);
@@ -74,6 +74,9 @@ final class KeptApart {
 
   /** Notes the conditions that hold for every pair of loci whose comparison counts. */
   private void gather(RelNode operator) {
+    if (OuterValues.are(operator) && !Rels.contains(operator, tables::contains)) {
+      return;
+    }
     List<RelNode> inputs = operator.getInputs();
     JoinRelType type =
         switch (operator) {

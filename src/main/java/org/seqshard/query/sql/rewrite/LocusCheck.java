@@ -91,6 +91,16 @@ public record LocusCheck(Condition a, Condition b) {
     return checks;
   }
 
+  /** How many comparisons of loci the plan has. */
+  static int countIn(RelNode plan) {
+    return countIn(plan, new Origins(plan));
+  }
+
+  private static int countIn(RelNode operator, Origins origins) {
+    return comparedIn(operator, origins).size()
+        + operator.getInputs().stream().mapToInt(input -> countIn(input, origins)).sum();
+  }
+
   private static List<List<Lineage>> comparedIn(RelNode operator, Origins origins) {
     List<List<Lineage>> pairs = new ArrayList<>();
     if (operator instanceof Intersect || operator instanceof Minus) {

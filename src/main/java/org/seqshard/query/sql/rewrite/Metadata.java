@@ -79,6 +79,16 @@ public final class Metadata extends RelMetadataQuery {
     RexBuilder rex = Rels.rex(operator);
     return switch (operator) {
       case OnceRel once -> getPulledUpPredicates(once.getInput());
+      // On the rows themselves, a difference from their copy would seem to keep their loci apart.
+      case Aggregate values when OuterValues.are(values) ->
+          RelOptPredicateList.of(
+              rex,
+              super.getPulledUpPredicates(values).pulledUpPredicates.stream()
+                  .filter(
+                      known ->
+                          !known.isA(KeptApart.DIFFERENCES)
+                              || RelOptUtil.InputFinder.bits(known).cardinality() < 2)
+                  .toList());
       // Calcite's own fails on a subquery and on a comparison with NULL.
       case Filter filter ->
           getPulledUpPredicates(filter.getInput())

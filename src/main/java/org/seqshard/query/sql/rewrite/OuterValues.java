@@ -31,18 +31,28 @@ final class OuterValues {
       case Project project ->
           project.copy(project.getTraitSet(), List.of(marked(project.getInput())));
       case Aggregate groups when groups.getAggCallList().isEmpty() ->
-          groups.withHints(List.of(RelHint.builder(MARK).build()));
+          groups.withHints(
+              List.of(RelHint.builder(MARK).hintOption("" + LocusCheck.countIn(groups)).build()));
       default -> distinct;
     };
   }
 
-  /** Whether the operator is part of such a copy in the plan. */
+  /**
+   * Whether the operator is part of such a copy in the plan, and all comparisons of loci there are
+   * copies too. The mark has their number, since one of the subquery's may have moved in.
+   */
   static boolean copy(RelNode plan, RelNode operator) {
     return Rels.contains(
         plan,
         part ->
-            part instanceof Aggregate groups
-                && !groups.getHints().isEmpty()
-                && Rels.contains(groups, operator::equals));
+            are(part)
+                && Rels.contains(part, operator::equals)
+                && LocusCheck.countIn(part)
+                    <= Integer.parseInt(
+                        ((Aggregate) part).getHints().getFirst().listOptions.getFirst()));
+  }
+
+  static boolean are(RelNode operator) {
+    return operator instanceof Aggregate groups && !groups.getHints().isEmpty();
   }
 }

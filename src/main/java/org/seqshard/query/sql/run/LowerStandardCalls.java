@@ -2,6 +2,7 @@ package org.seqshard.query.sql.run;
 
 import com.google.common.collect.Sets;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.query.sql.language.Functions;
 import org.seqshard.query.sql.rewrite.Rels;
+import org.seqshard.query.sql.scan.Types;
 
 /** Replaces the calls on numbers and text that Calcite gets wrong at the edges by our own. */
 final class LowerStandardCalls extends RexShuttle {
@@ -89,6 +91,10 @@ final class LowerStandardCalls extends RexShuttle {
     }
     RexCall call = (RexCall) super.visitCall(original);
     List<RexNode> operands = call.getOperands();
+    if (Types.isLocus(call.getType())
+        && call.isA(Set.of(SqlKind.CASE, SqlKind.COALESCE, SqlKind.CAST))) {
+      return withNullLoci(call);
+    }
     if (call.isA(SqlKind.BINARY_COMPARISON)
         && operands.stream().anyMatch(LowerStandardCalls::isReal)) {
       return call.clone(call.getType(), operands.stream().map(this::order).toList());
@@ -110,6 +116,18 @@ final class LowerStandardCalls extends RexShuttle {
     }
     RexNode ofText = ofText(call);
     return ofText != null ? ofText : ofNumbers(call);
+  }
+
+  /** Calcite leaves a NULL among loci without a type, and generated code holds that as text. */
+  private RexNode withNullLoci(RexCall call) {
+    List<RexNode> operands = new ArrayList<>(call.getOperands());
+    for (int i = 0; i < operands.size(); i++) {
+      if (SqlTypeUtil.isNull(operands.get(i).getType())
+          && !(call.isA(SqlKind.CASE) && RexUtil.isCasePredicate(call, i))) {
+        operands.set(i, rex.makeNullLiteral(call.getType()));
+      }
+    }
+    return call.clone(call.getType(), operands);
   }
 
   private RexNode order(RexNode number) {
