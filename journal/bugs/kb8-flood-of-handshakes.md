@@ -1,7 +1,7 @@
 # A flood of new TLS connections fails other users' queries
 
-**State:** fixed
-**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`
+**State:** partly fixed
+**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`; expected to fail: `HandshakeFloodTest.abandonedHandshakeGivesUpItsPlaceBeforeItsTurn`
 
 The fault harness found it, and its rule was then eased. With the rule back and nodes pinned to a core each, it showed in the first run.
 
@@ -50,3 +50,5 @@ The three tests for this failed before, two of them with "Cannot connect".
 ## What is left
 
 Before a handshake nothing but the address tells users apart, so such a client still shares the flood's delay. One that connects only once, with a short limit, can time out.
+
+We wrote above that no flood can bury the one-byte check. An independent model-run tester of that fix showed that one can, in three runs of four. A connection whose client has left keeps its place until its turn, so bursts of abandoned handshakes fill the node's 4,096 places, and the check waits in the kernel's backlog. `query` and `load` then said "Cannot connect" after 12 to 15 s. No fix was tried; it would have to notice a hang-up while the connection waits.

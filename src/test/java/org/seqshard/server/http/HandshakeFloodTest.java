@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.net.Authority;
 import org.seqshard.cluster.net.Security;
 import org.seqshard.tools.client.Call;
@@ -184,6 +185,25 @@ class HandshakeFloodTest {
       CompletableFuture.delayedExecutor(7, TimeUnit.SECONDS).execute(random.released::countDown);
 
       assertServesANewClient(service);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/kb8-flood-of-handshakes.md")
+  void abandonedHandshakeGivesUpItsPlaceBeforeItsTurn()
+      throws IOException, NoSuchAlgorithmException {
+    try (var service = open();
+        var closer = Closer.create()) {
+      random.holdsAll.set(true);
+      closer.register(random.released::countDown);
+      flood(service, hello(), closer);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      Socket last = flood(service, hello(), closer).getFirst();
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      last.shutdownOutput();
+      last.setSoTimeout(2000);
+
+      assertEquals(-1, last.getInputStream().read());
     }
   }
 
