@@ -1,32 +1,29 @@
 # A node whose reads hang stands still and does not end
 
-**State:** fixed
+**State:** open
 
-**Test:** `WatchdogTest`
+**Test:** `HungDiskTest.nodeEndsIfAReadHangs`
 
 Known from the project's own fault runs, and shown by an independent model-run tester of durability: with reads of the stored files held up for 60 s, the node answered nothing and did not exit. Queries to the other nodes were all answered.
 
-**Cause.** A thread that waits for a mapped page cannot reach a safepoint. So the JVM cannot halt, and its next collection stops every Java thread, the disk watch among them.
+**Cause.** A thread that waits for a mapped page cannot reach a safepoint, so the next collection stops every Java thread, the disk watch among them. The test shows that mechanism with a critical native call in place of the page; its twin, with an ordinary call, ends as it should.
 
-**Fix.** Each node starts a `bash` script, which the disk watch feeds a line a second. When the lines stop, the script ends the node, but only if all of this holds:
+**Why it is open.** Whatever ends the process must not be Java code in it. These ways were weighed, and none was built:
 
-| condition | spares |
+| way | trouble |
 | --- | --- |
-| one thread stays in one uninterruptible wait, without waking once, for the rest of the 25 s and at least 5 s | a crowded machine, a long collection, swapping, a slow disk |
-| the process is not stopped, and the script counts its own looks and not the clock | a paused node or machine |
-| more than half of up to eight other nodes say that their disks work, early in the wait and at its end | [a stall of shared storage](kb19-shared-stall.md) |
+| `-XX:+AbortVMOnSafepointTimeout` | It goes by the clock, so a node that is paused just as a safepoint begins would die on waking. |
+| a timer signal, renewed each second | Every paused node would die on waking. |
+| a watchdog process, or systemd's | It can only kill, so the exit code is not 1. It cannot ask the other nodes either, so a stall of shared storage would [end them all](kb19-shared-stall.md) again. |
 
-A small JVM of its own asks the other nodes. The script ends the node with SIGILL, which the JVM handles without a safepoint, and which gives exit code 1 now that core dumps are off. If that has not worked after 10 s, it kills.
+Each trades this for nodes that die by themselves. As it is, the node is like a paused one: it is lost after 20 s, its ranges are repaired, and it returns with its disk.
 
-**Shown on three real nodes,** with reads held up through FUSE. The node ended about 36 s after its disk hung, with code 1. No node ended after a pause of 40 s, with or without its script, or after 40 s at idle priority on a core with eight busy loops. Swapping was not tried.
+**A watchdog was then built, and taken out again** (`2c79225` has it). Each node started a `bash` script and fed it a line a second. When the lines stopped, the script looked for a thread in one unbroken uninterruptible wait, counted its own looks and not the clock, had a small JVM ask the other nodes about their disks, and ended the node with SIGILL, which gives exit code 1. On three real nodes the hung one ended after about 36 s, and none ended after a pause or on a starved core. A first version, fed by a thread of its own, never acted, though the tester's script passed with it.
 
-**Tries.**
+An independent model-run tester of that fix found three faults within half an hour:
 
-- The JVM's safepoint timeout and a timer signal were weighed and not built. Both go by the clock, so a paused node could die on waking.
-- The first script was fed by a thread of its own, and always counted 25 s afresh. It never acted within the 60 s: the JVM had run on in part until the disk watch tried to halt it. The tester's script passed all the same, since that halt went through once the disk was back. Only the time in the node's log showed it.
+- It ended a node whose disk was slow but answered every call within 20 s, since it added the age of the write probe to a later read. That showed in one run of two.
+- When reads hung on all nodes and writes went on, it ended the busiest node, since the others judge their disks by writes. That showed once, and not with four nodes.
+- It passed the cluster's secret in its environment, and a secret with a NUL byte was then written to the log.
 
-The earlier test stood still in `sleep`, which no kernel shows as a wait for a disk. The new one waits uninterruptibly, and the earlier one is now the case that must not be ended.
-
-**Cost.** One process a node, with 0.5 MB of its own and about 0.01 s of CPU a minute. A node that crashes exits with 1 and leaves no core dump. One that the script ends leaves the JVM's `hs_err` report in its working folder.
-
-**Left.** The kernel keeps a process, and its sockets, until the disk lets go of its last thread. A node stays as it is if Java itself lies on the disk that hangs and is not cached, or if the file system's waits can be interrupted.
+The first and last are easily mended. The second needs every node to probe reads of its own files, and would not be the last: the script has to guess from outside whether a stall is this node's alone. A node that dies by itself is worse than one that stands still while the cluster goes round it, so the fix was undone. What it [showed of the disk watch](shared-stall-of-reads.md) stays mended.

@@ -2,12 +2,12 @@
 
 **State:** fixed
 
-**Test:** `StallsTest.silenceIsSharedWhileNoOtherNodeAnswers`, `HungDiskTest.nodeHangsUpOnItsClientsAndEndsIfAWriteHangs`
+**Test:** `StallsTest.silenceIsSharedWhileNoOtherNodeAnswers`, `HungDiskTest.nodeWaitsWhileItCannotCompareItsDisk`
 
-Found while checking that [the watchdog](kb9-hung-read-keeps-node-alive.md) spares such a stall. With reads and writes held up for 60 s on all three nodes, two exited when the disks came back. The disk watch had ended them, not the watchdog.
+Found while checking that [a watchdog](kb9-hung-read-keeps-node-alive.md), since taken out, spares such a stall. With reads and writes held up for 60 s on all three nodes, two exited when the disks came back. The disk watch had ended them, not the watchdog.
 
 **Cause.** [The earlier fix](kb19-shared-stall.md) was tried with writes only. Reads that hang can hold every carrier of virtual threads, so a node could neither ask the others nor be answered by them. No answer counted as "only my disk is silent".
 
-**Fix.** The question runs on platform threads, and a node waits while most of those asked do not answer. With only that, one node of three still ended, probably since a JVM that waits for a safepoint can hold up the question and not the watch. So the watch also waits while a comparison is over 10 s old, and leaves the node to the watchdog.
+**Fix.** The question runs on platform threads, and a node waits while most of those asked do not answer. With only that, one node of three still ended, probably since a JVM that waits for a safepoint can hold up the question and not the watch. So the watch also waits while a comparison is over 10 s old.
 
 **Cost.** A node whose disk hangs while most other nodes are down or out of reach now waits instead of ending.

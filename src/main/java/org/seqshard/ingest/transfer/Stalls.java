@@ -75,28 +75,20 @@ public final class Stalls {
         : Optional.of("has not been able to write to its disk for " + seconds + " s.");
   }
 
-  /** Those that seem down are asked too: with their disks the voters may have stopped. */
-  public static List<String> compared(Catalog catalog) {
-    return othersByLot(catalog).limit(COMPARED_DISKS).toList();
-  }
-
-  /** For a node that stands still. Others that do not answer may stand still for the same cause. */
-  public static boolean mostWork(Peers peers, List<String> nodes, Duration patience) {
-    List<DiskReport> disks = askAll(peers, nodes, patience);
-    return nodes.isEmpty() || 2 * (disks.size() - countSilent(disks)) > nodes.size();
-  }
-
-  /** Nodes whose reads hang may not answer at all. */
+  /**
+   * Those that seem down are asked too: with their disks the voters may have stopped. Nodes whose
+   * reads hang may not answer at all.
+   */
   private boolean othersAreSilent() {
-    List<String> asked = compared(catalog);
-    List<DiskReport> disks = askAll(peers, asked, Timing.BRIEF_CALL);
+    List<String> asked = othersByLot().limit(COMPARED_DISKS).toList();
+    List<DiskReport> disks = askAll(asked);
     return !asked.isEmpty()
         && (2 * countSilent(disks) >= disks.size() || 2 * disks.size() < asked.size());
   }
 
   /** On platform threads, since reads that hang can hold every carrier. */
-  private static List<DiskReport> askAll(Peers peers, List<String> nodes, Duration patience) {
-    return InParallel.map(nodes, nodes.size(), node -> ask(peers, node, patience)).stream()
+  private List<DiskReport> askAll(List<String> nodes) {
+    return InParallel.map(nodes, nodes.size(), this::ask).stream()
         .flatMap(Optional::stream)
         .toList();
   }
@@ -105,7 +97,7 @@ public final class Stalls {
     return disks.stream().filter(disk -> disk.getSilentSeconds() >= AFTER_SECONDS).count();
   }
 
-  private static Stream<String> othersByLot(Catalog catalog) {
+  private Stream<String> othersByLot() {
     List<String> others = new ArrayList<>(catalog.current().nodes().keySet());
     others.remove(catalog.self().getNode());
     Collections.shuffle(others);
@@ -113,7 +105,7 @@ public final class Stalls {
   }
 
   private boolean othersCanDo() {
-    List<String> others = othersByLot(catalog).filter(catalog::isUp).toList();
+    List<String> others = othersByLot().filter(catalog::isUp).toList();
     int needed = Math.max(2, catalog.current().settings().getMinCopies());
     return others.size() >= needed
         && others.stream()
@@ -155,14 +147,10 @@ public final class Stalls {
   }
 
   private Optional<DiskReport> ask(String node) {
-    return ask(peers, node, Timing.BRIEF_CALL);
-  }
-
-  private static Optional<DiskReport> ask(Peers peers, String node, Duration patience) {
     try {
       return Optional.of(
           IngestGrpc.newBlockingStub(peers.channel(node))
-              .withDeadlineAfter(patience)
+              .withDeadlineAfter(Timing.BRIEF_CALL)
               .reportDisk(DiskRequest.getDefaultInstance()));
     } catch (StatusRuntimeException | SeqshardException _) {
       return Optional.empty();

@@ -19,32 +19,24 @@ import org.slf4j.LoggerFactory;
 final class HungDisk {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final Duration TICK = Duration.ofSeconds(1);
-  static final int HUNG_SECONDS = 25;
+  private static final int HUNG_SECONDS = 25;
 
   private HungDisk() {}
 
-  static void watch(Path folder, OwnDisk own, Runnable hangUp, Watchdog watchdog)
-      throws IOException {
-    watch(DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS), folder, own, hangUp, watchdog);
+  static void watch(Path folder, OwnDisk own, Runnable hangUp) throws IOException {
+    watch(DiskWatch.of(folder.resolve("probe"), HUNG_SECONDS), folder, own, hangUp);
   }
 
-  static void watch(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp, Watchdog watchdog) {
+  static void watch(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp) {
     Thread.ofPlatform()
         .daemon()
         .name("disk-watch")
-        .start(() -> haltIfHung(disk, folder, own, hangUp, watchdog));
+        .start(() -> haltIfHung(disk, folder, own, hangUp));
   }
 
-  private static void haltIfHung(
-      DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp, Watchdog watchdog) {
-    int unshared = 0;
+  private static void haltIfHung(DiskWatch disk, Path folder, OwnDisk own, Runnable hangUp) {
     while (disk.tick(own.isSilenceShared() || own.isComparisonStuck())) {
       own.setSilentSeconds(disk.silentTicks());
-      unshared = own.isSilenceShared() ? 0 : Math.min(unshared + 1, disk.silentTicks());
-      // Otherwise the watchdog takes over, and compares the disks itself.
-      if (!own.isComparisonStuck()) {
-        watchdog.beat(unshared);
-      }
       sleepUninterruptibly(TICK);
     }
     // The log may be on the same disk.

@@ -21,7 +21,6 @@ import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.SeqshardException;
-import org.seqshard.ingest.transfer.Stalls;
 import org.seqshard.server.Addresses;
 import org.seqshard.server.CacheRoom;
 import org.seqshard.server.Node;
@@ -122,11 +121,9 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     // A start that fails before it knows a cluster has founded nothing.
     mark.ifPresent(own -> node.catalog().onChange(_ -> own.make()));
-    var watchdog = new Watchdog();
-    HungDisk.watch(dir, node.disk(), node::hangUp, watchdog);
+    HungDisk.watch(dir, node.disk(), node::hangUp);
     var _ = node.restartNeeded().thenRun(() -> Runtime.getRuntime().halt(ExitCode.FAILED));
     node.join();
-    watchdog.start(HungDisk.HUNG_SECONDS, setup.secret(), () -> Stalls.compared(node.catalog()));
     mark.ifPresent(own -> node.catalog().onChange(own::note));
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());

@@ -1,5 +1,6 @@
 package org.seqshard.tools.cli;
 
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -7,14 +8,19 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.net.OwnDisk;
 import org.seqshard.common.ChildJvm;
 import org.seqshard.index.store.DiskWatch;
@@ -27,16 +33,50 @@ class HungDiskTest {
   static final class Victim {
     private Victim() {}
 
-    public static void main(String[] arguments) throws IOException, InterruptedException {
+    @SuppressWarnings("restricted")
+    public static void main(String[] arguments) throws Throwable {
       Path probe = Path.of(arguments[0]);
+      // Like a wait for a mapped page, a critical call keeps the JVM from its next safepoint.
+      boolean reading = arguments[1].equals("read");
+      var linker = Linker.nativeLinker();
+      MethodHandle sleep =
+          linker.downcallHandle(
+              linker.defaultLookup().findOrThrow("sleep"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT),
+              reading ? new Linker.Option[] {Linker.Option.critical(false)} : new Linker.Option[0]);
+      var _ = (int) sleep.invokeExact(0);
+      var _ =
+          Executors.newSingleThreadScheduledExecutor()
+              .scheduleWithFixedDelay(System::gc, 0, 100, TimeUnit.MILLISECONDS);
       var own = new OwnDisk();
-      own.beginComparison(Duration.ZERO);
-      HungDisk.watch(
-          DiskWatch.of(probe, 2), probe, own, () -> System.out.println("hung up"), new Watchdog());
+      if (arguments[1].equals("write, uncompared")) {
+        own.beginComparison(Duration.ZERO);
+      }
+      HungDisk.watch(DiskWatch.of(probe, 2), probe, own, () -> System.out.println("hung up"));
       System.out.println();
-      var _ = System.in.read();
-      own.setSilenceShared(false);
-      Thread.sleep(300_000);
+      var _ = (int) sleep.invokeExact(300);
+    }
+  }
+
+  @Test
+  void nodeHangsUpOnItsClientsAndEndsIfAWriteHangs() throws IOException, InterruptedException {
+    assertEnds("write", 120);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/kb9-hung-read-keeps-node-alive.md")
+  void nodeEndsIfAReadHangs() throws IOException, InterruptedException {
+    assertEnds("read", 8);
+  }
+
+  @Test
+  void nodeWaitsWhileItCannotCompareItsDisk() throws IOException, InterruptedException {
+    Process victim = start("write, uncompared");
+    try {
+      assertEquals('\n', victim.getInputStream().read());
+      assertFalse(victim.waitFor(8, TimeUnit.SECONDS));
+    } finally {
+      victim.destroyForcibly();
     }
   }
 
@@ -53,16 +93,17 @@ class HungDiskTest {
     }
   }
 
-  @Test
-  void nodeHangsUpOnItsClientsAndEndsIfAWriteHangs() throws IOException, InterruptedException {
+  private Process start(String hanging) throws IOException, InterruptedException {
     String probe = folder.resolve("probe").toString();
     assertEquals(0, new ProcessBuilder("mkfifo", probe).start().waitFor());
-    Process victim = ChildJvm.start("-XX:+UseSerialGC", Victim.class, probe);
+    return ChildJvm.start("-XX:+UseSerialGC", Victim.class, probe, hanging);
+  }
+
+  private void assertEnds(String hanging, int seconds) throws IOException, InterruptedException {
+    Process victim = start(hanging);
     try {
       assertEquals('\n', victim.getInputStream().read());
-      assertFalse(victim.waitFor(8, TimeUnit.SECONDS), "while it cannot compare its disk");
-      victim.getOutputStream().close();
-      assertTrue(victim.waitFor(120, TimeUnit.SECONDS));
+      assertTrue(victim.waitFor(seconds, TimeUnit.SECONDS));
       assertEquals(ExitCode.FAILED, victim.exitValue());
       assertEquals("hung up", victim.inputReader(UTF_8).readLine());
     } finally {
