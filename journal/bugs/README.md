@@ -8,25 +8,29 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
-| [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | dcfd46d |
-| [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 3e76119 |
+| [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
+| [Three rare valid queries are refused](rare-valid-queries-refused.md) | `StandardMeaningTest` | 19bb6c2 |
+| [Work that ended one node is sent to the next](work-that-ended-a-node-goes-to-the-next.md) | `ScatterPressureTest` | 932b15e |
 
 ## Partly fixed
 
 | bug | tests | commit |
 | --- | --- | --- |
-| [A batch within the limits ends the node that builds it, and then the next](builds-are-in-no-budget.md) | `e2e/batches.test.js`, `BulkMemoryTest` | 7f1f406 |
-| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | `PlannerTest`, `PostgresAgreesTest` | 706a30f |
 | [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js`, `ApiTest` | 6f3d3aa |
 | [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | d256aca |
 | [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PostgresAgreesTest`, `PlannerTest` | 0e3aa42 |
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
 | [A node that wakes from sleep answers from the previous version](kb5-stopped-clock-reads-old-version.md) | `RawTimeTest`, `StoppedClockTest` | 07cf372 |
 | [A leftover `--create` founds a second cluster, and `--recover` uses a number again](kb6-recover-and-leftover-create.md) | `OwnPastTest`, `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
-| [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | 55a72a9 |
+| [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | d701fbf |
 | [Tests that were loosened after failing runs](loosened-tests.md) | `BuildTest` | af8c9c9 |
-| [More valid queries fail](more-valid-queries-fail.md) | `StandardMeaningTest`, `RefusalTest` | 9a30c15 |
-| [A founder that is rolled back to its time alone forks the catalog](rolled-back-founder.md) | `OwnPastTest`, `RegroupingTest` | 07cf372 |
+| [A founder that is rolled back to its time alone forks the catalog](rolled-back-founder.md) | `OwnPastTest`, `RegroupingTest`, `NodeCommandTest` | 07cf372 |
+
+## No bug
+
+| bug | tests | commit |
+| --- | --- | --- |
+| [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 83b2c0f |
 
 ## Not reproduced
 
@@ -43,13 +47,17 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | --- | --- | --- |
 | [A column of `USING` is hidden by an alias, or cannot be read](alias-hides-using-column.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A track whose attributes only come in another order counts as a different one](attribute-order-changes-a-track.md) | `ExportTrackTest`, `RevisionTest` | b686ab7 |
+| [One flipped bit in a file's header or footer fails every backup](backup-fails-on-damaged-frame.md) | `FileStoreTest` | 4015a18 |
 | [`backup` fails once the samples' records pass 32 MiB](backup-fails-past-32-mib.md) | `CopiesTest` | dcfd46d |
 | [A backup breaks off when all sources of its present file are drained](backup-loses-its-sources-within-a-file.md) | `DrainedTransferTest` | bc10284 |
 | [Behind a load balancer the command line is told that its token is unknown](balancer-refuses-valid-token.md) | `CallersTest` | 736470b |
 | [A bedGraph of whole numbers, or row names, move columns](bed-layout-guesses.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A BED's strands are dropped in silence](bed-strands-dropped.md) | `MisreadRegionsTest` | 7d8fb1c |
+| [A batch within the limits ends the node that builds it, and then the next](builds-are-in-no-budget.md) | `e2e/batches.test.js`, `BulkMemoryTest`, `HeapRoomTest`, `SlowExportTest` | e75920e |
 | [After a restart, a query's id cancels another query](cancel-hits-another-query.md) | `CallersTest` | 736470b |
 | [A cancelled query is sent again to the next URL](cancelled-query-runs-again.md) | `HttpServiceTest` | 736470b |
+| [A `CASE` or `nullif` that gives a locus or NULL cannot be planned](case-that-gives-a-locus-or-null-fails.md) | `StandardMeaningTest` | 19bb6c2 |
+| [A correlated subquery that selects a cast is refused over many outer rows](cast-in-subquery-too-large.md) | `PlannerTest`, `PostgresAgreesTest` | 1b0408f |
 | [Nothing bounds the catalog's bytes](catalog-has-no-bound.md) | `CatalogStateTest` | ed0d95d |
 | [A change whose reply is lost is made again, over a later change](change-made-twice.md) | `ChangeOnceTest`, `OpenChangeTest` | 5e6d25f |
 | [A change that does not fit the disks is built again and again, and keeps them full](change-that-does-not-fit-the-disks.md) | `TriesTest`, `FullDisksTest`, `LoaderTest` | cb974e6 |
@@ -58,12 +66,15 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A `CHR2` that names no other contig shrinks a structural variant to one base](chr2-drops-end.md) | `MisreadRegionsTest` | 406c8d5 |
 | [Clean-up deletes the only copy when the catalog is wrong](clean-up-trusts-a-wrong-catalog.md) | `CleanUpTest` | dcfd46d |
 | [A cloned node and its source evict each other](cloned-folder-evicts-its-source.md) | `OwnPastTest` | 84c322d |
+| [A column's name is written into Java source that the node compiles](column-name-becomes-java-source.md) | `StandardMeaningTest` | eabb31d |
+| [A column named `pi` reads as 3.14159, and one named `unknown` as NULL](column-named-pi-or-unknown.md) | `StandardMeaningTest` | c8b0cb6 |
 | [`FROM a, b RIGHT JOIN c` joins `a` and `b` first](comma-before-outer-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [`USING` takes the first of two columns of its name](comma-before-using.md) | `StandardMeaningTest`, `RefusalTest` | 0e3aa42 |
 | [A `RIGHT`, `FULL` or `NATURAL` join after a comma hides a table from `UNNEST`](comma-hides-table-from-unnest.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Compiling a query of many windows fills the heap](compiling-ends-node.md) | `RefusalTest` | 37d36e0 |
 | [An answer stayed on the page after its token was revoked](console-answer-outlives-token.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [The census form lost its tracks, or changed the question](console-census-tracks-stale.md) | `e2e/console-tls.test.js` | 6f3d3aa |
+| [The console cuts a pasted motif, and throws sound answers away](console-cuts-and-drops.md) | `e2e/console.test.js`, `e2e/console-tls.test.js` | 8b3b484 |
 | [A failed download read as if the answer on the screen were cut](console-download-error-blames-answer.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [A census and its link gave different plots](console-link-plots-otherwise.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [A plot changed values, and gave rows the same label](console-plot-changes-values.md) | `e2e/console-tls.test.js` | 6f3d3aa |
@@ -77,17 +88,20 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The best hit of an exact search is refused as a test of `mismatches`](correlated-best-hit-refused.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A CSV row with an extra cell is misread](csv-row-with-extra-cell.md) | `MisreadTablesTest` | 5945cf6 |
 | [A cut `arrow` answer can read as whole](cut-arrow-looks-whole.md) | `OutputFormatTest` | 736470b |
+| [A large load never commits if its builder is cut off again and again](cut-off-builder-throws-work-away.md) | `BuildTurnsTest` | 9a91f95 |
+| [A node that is cut off as it commits holds the command for over 45 s](cut-off-node-holds-a-change.md) | `ClientTest` | b7bb15d |
 | [A node that is cut off says that a valid token is unknown](cut-off-node-refuses-new-token.md) | `CallersTest` | 736470b |
 | [A node whose disk has died stays a replica](dead-disk-still-counts-as-a-copy.md) | `DiskWatchTest` | dcfd46d |
 | [The upgrade from 0.1.0 never ends with the stated room, if the cohort turns deep](deep-migration-stuck-with-stated-room.md) | `MigrationCrashTest` | 86367bc |
 | [A degenerate motif is taken for a name, and other lists are misread](degenerate-motif-taken-for-name.md) | `MisreadTablesTest` | 7d8fb1c |
 | [A list of degenerate motifs runs on past its timeout](degenerate-motifs-outlive-timeout.md) | `GatewayTest` | e45065b |
 | [A batch with dense tracks ends two of three nodes](dense-track-load-ends-nodes.md) | `DenseTrackTest` | dcfd46d |
+| [Slow uploads of draft assemblies end a node](displaced-uploads-end-a-node.md) | `BulkMemoryTest` | 843c7a5 |
 | [`drain` says "can be stopped" of a node that is serving a query](drain-forgets-work-it-serves.md) | `DrainTest` | bae57a6 |
 | [A drain leaves one voter, and one lost disk takes back a version](drain-leaves-one-voter.md) | `VoterFaultsTest` | 84c322d |
 | [`drain` calls a node empty that has only changed its name](drain-loses-a-renamed-node.md) | `DrainTest` | 9be7357 |
 | [`drain` says "can be stopped" of a node whose listing began while it waited](drain-misses-work-begun-while-it-waits.md) | `DrainTest` | 33af1dd |
-| [Drain does not wait for a restore](drain-passes-over-a-restore.md) | `DrainedTransferTest` | 660ff3a |
+| [Drain does not wait for a restore, nor for a load between its tries](drain-passes-over-a-restore.md) | `DrainedTransferTest`, `DrainTest` | 660ff3a |
 | [`drain` never ends while another node's disk is full](drain-stuck-beside-full-disk.md) | `UpkeepTest` | e675374 |
 | [`drain` calls a node empty on the word of one that is cut off](drain-trusts-cut-off-node.md) | `DrainTest` | dcfd46d |
 | [Nodes that `drain` has called empty get the only copies of a load](drained-nodes-get-only-copies.md) | `CopiesTest` | dcfd46d |
@@ -99,11 +113,12 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`export` of an absent track looks like an empty one](export-absent-track-looks-empty.md) | `ExportTrackTest` | 736470b |
 | [`export --track` fails on a large track](export-track-too-large.md) | `ExportTrackTest` | 736470b |
 | [After a first start that failed, a founder waits for its seeds](failed-first-start-counts-as-a-founding.md) | `NodeCommandTest` | 83f5568 |
-| [A failed look-up of its own name stops a node for good](failed-look-up-stops-a-node-for-good.md) | `NodeCommandTest` | 8839f15 |
+| [A fault that passes stops a node for good](failed-look-up-stops-a-node-for-good.md) | `NodeCommandTest`, `FolderLockTest` | 8839f15 |
 | [A command whose result could not be written exits with 0](failed-output-exits-0.md) | `e2e/commands.test.js` | 736470b |
 | [A subquery with a cast scans once for each row of a `LIMIT`](failing-subquery-runs-for-each-row.md) | `PlannerTest` | 0e3aa42 |
 | [Nine fixes had no test](fixes-without-tests.md) | see the entry | 7694c9a |
 | [A gene in several rows gets a promoter for each](gene-in-parts-gets-two-promoters.md) | `MisreadRegionsTest` | 5945cf6 |
+| [A gene in numbered parts loses its promoter to another gene of its `ID`](gene-with-parts-swallows-another.md) | `MisreadRegionsTest` | b26ba96 |
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
 | [In `HAVING`, an alias hides a column in `FILTER` and as a key of `ROLLUP`](having-reads-alias-not-column.md) | `StandardMeaningTest` | 7c53c4d |
 | [VCF records without their header are read as BED](headerless-vcf-read-as-bed.md) | `MisreadRegionsTest` | 5945cf6 |
@@ -128,13 +143,17 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A load of over 18,000 files gives up after a purge](large-load-not-sent-again.md) | `LoaderTest` | afd7f7c |
 | [A late load brings back a removed sample, if a pin shows an older one of its name](late-load-beside-pin.md) | `ChangeOrderTest` | 5e6d25f |
 | [A late admin call that has a body is carried out, though its client hung up](late-request-with-body.md) | `ChangeOnceTest` | 5e6d25f |
+| [Four small untruths, from testers' leads](leads-of-the-client-and-operator-testers.md) | `UpkeepTest`, `MisreadTablesTest`, `e2e/clients.test.js`, `e2e/console.test.js` | a1d8e5f |
 | [A `LEFT JOIN` loses all rows, and `DISTINCT` keeps repeated NULLs](left-join-loses-all-rows.md) | `StandardMeaningTest` | 1b0408f |
+| [A founder that loses its folder and its secret founds a second cluster](leftover-create-makes-new-secret.md) | `NodeCommandTest` | 79c47b8 |
 | [One user's listings get every listing of other users refused](listing-flood-refuses-others.md) | `ShardLimitsTest` | e45065b |
 | [A load that adds no text is acknowledged while ranges have one copy](load-acknowledged-with-one-copy.md) | `CopiesTest` | dcfd46d |
 | [A load that starts during a restore keeps the old halo](load-during-restore-gets-wrong-halo.md) | `CopiesTest` | dcfd46d |
 | [Changes that leave a sample as it is refuse each other, and starve a load](loads-sharing-a-stored-sample-fail.md) | `ChangeOrderTest` | f8c3f33 |
 | [A deep cohort refuses the census of a repeat with 10 million hits a sample](local-seek-refuses-a-repeat.md) | `RepeatMemoryTest` | e45065b |
+| [`log10(1000)` is below 3](log10-of-1000-is-below-3.md) | `StandardMeaningTest` | 37f7338 |
 | [One or two voters wait at a restart for nodes that are gone for good](lone-voter-never-restarts.md) | `OwnPastTest`, `CatalogStateTest` | 8c4174f |
+| [A lone voter does not start again on a disk that another program has filled](lone-voter-on-a-full-disk.md) | `SmallDiskTest` | ffda38c |
 | [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
 | [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 04e91ae |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
@@ -145,6 +164,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`check` and `status` accept a missing third copy](missing-third-copy-not-reported.md) | `ThirdCopyTest` | 0f4ea3b |
 | [A call ignores a parameter that it does not have, and does something else for good](misspelt-parameter-changes-data.md) | `CallersTest` | 7d8fb1c |
 | [A mistyped chrom keeps the shards busy long after its query has ended](mistyped-chrom-outlives-timeout.md) | `ShardLimitsTest` | e45065b |
+| [More valid queries fail](more-valid-queries-fail.md) | `StandardMeaningTest`, `RefusalTest` | 7c53c4d |
 | [A motif list's header is searched as a motif](motif-header-searched-again.md) | `MisreadTablesTest` | 29928ae |
 | [A motif list drops a row whose motif has a degenerate letter](motif-list-drops-degenerate-row.md) | `MisreadTablesTest` | 5945cf6 |
 | [A motif list's wrong column is searched](motif-list-wrong-column.md) | `MisreadTablesTest` | 5945cf6 |
@@ -153,6 +173,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`string_agg` leaves out a row whose separator is NULL](null-separator-drops-text.md) | `StandardMeaningTest` | 1b0408f |
 | [A `WITH` table that is read twice is held with all its columns](numbered-with-now-too-large.md) | `PlannerTest` | 0e3aa42 |
 | [`OFFSET` over a subquery with `LIMIT` gives rows that the subquery does not have](offset-over-limit.md) | `StandardMeaningTest` | 7c53c4d |
+| [In a subquery, an `ON` after a comma takes the comma's table for the outer one](on-after-comma-takes-wrong-table.md) | `OnAfterCommaTest` | b0319f0 |
 | [One exception ends the task that drives every timeout](one-failure-ends-all-timeouts.md) | `HttpServiceTest` | 27d2105 |
 | [One change that is too large for the catalog gets the others in its build refused](one-load-refuses-its-batch.md) | `ChangeOrderTest` | 94071e9 |
 | [One missing locale garbles SQL and tags](one-missing-locale-garbles-text.md) | `e2e/commands.test.js` | 736470b |
@@ -170,30 +191,37 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A gene gets a second promoter, depending on the order of the rows](promoters-depend-on-row-order.md) | `MisreadRegionsTest` | b71c889 |
 | [After the upgrade, `purge` keeps a track that was replaced under 0.1.0](purge-after-upgrade-keeps-replaced-track.md) | `PurgeTest` | dcfd46d |
 | [A purge that starts again builds on a state older than its ticket](purge-builds-on-an-older-state.md) | `PurgeTest` | bae57a6 |
+| [Looking for purged records can delete a running voter's newest log segment](purge-deletes-a-voters-new-segment.md) | `SeatFoldersTest` | e0e83a6 |
 | [`purge` fills the disk and fails with the room that the manual asked for](purge-fails-with-stated-room.md) | `PurgeTest` | fa773f1 |
+| [A purge keeps a half-sent snapshot of the catalog](purge-keeps-half-sent-snapshot.md) | `PurgedRecordsTest` | 142ca1c |
 | [A purge that was made is reported as "cannot connect"](purge-made-but-reported-failed.md) | `ChangeOnceTest`, `LoaderTest` | 5e6d25f |
 | [A purge whose reply is lost runs again, and erases what came since](purge-made-twice.md) | `ChangeOnceTest` | 5e6d25f |
 | [A purge misses a copy of the catalog that a crash left half saved](purge-misses-half-saved-catalog.md) | `NodeFolderTest` | 41c9723 |
 | [A purge of a very large catalog ends nodes](purge-of-full-catalog-ends-nodes.md) | `SeatFoldersTest` | 62c61a5 |
+| [A purge may pass a node that is about to get an erased file](purge-passes-a-node-without-files.md) | `SweeperTest` | 22de68e |
+| [A purge exits with 0 though a staged file could not be deleted](purge-passes-over-failed-deletions.md) | `SweeperTest` | 9593f90 |
 | [A purge that starts again erases what was removed after it began](purge-starts-again-as-a-new-one.md) | `PurgeTest` | 41c9723 |
-| [A purge that makes the cohort deep fails with the room that the manual asks for](purge-that-turns-deep-fails-with-stated-room.md) | `PurgeTest` |  |
+| [A purge that makes the cohort deep fails with the room that the manual asks for](purge-that-turns-deep-fails-with-stated-room.md) | `PurgeTest` | f7c822b |
 | [`purge` exits with 0 while nodes still map the old files](purged-files-stay-mapped.md) | `MappingsTest`, `WarmFilesTest` | 7d8fb1c |
 | [`queries` lists only a part, in silence](queries-lists-a-part.md) | `OutageTest` | f4da6a0 |
 | [Quoted cells in a VCF, GTF or GFF3 lose ends and names](quoted-cells-in-gff-and-vcf.md) | `MisreadRegionsTest` | 5945cf6 |
+| [The R recipe runs only the first line of a query](r-recipe-runs-first-line.md) | `e2e/clients.test.js` | 6941de8 |
 | [Several spellings give a wrong answer in silence](rare-wrong-answers.md) | `StandardMeaningTest`, `RefusalTest` | 7c53c4d |
 | [The stricter readers lost promoters, and refused files that 0.2.0 read](readers-refuse-or-misread-after-their-fixes.md) | `MisreadRegionsTest`, `MisreadTablesTest` | 08de6cc |
 | [The Python and R recipes change values, and skip the TLS check](recipes-change-values.md) | `e2e/clients.test.js` | 736470b |
 | [`--recover` drops a version that a surviving node serves](recover-ignores-surviving-nodes.md) | `OwnPastTest` | 84c322d |
 | [`--recover` uses a version's number again if a log is damaged in the middle](recover-with-damaged-log-reuses-version.md) | `DamagedLogTest`, `SeatFoldersTest` | 466113b |
+| [After `--recover`, clean-up deletes the files of the very last version](recovery-deletes-the-last-versions-files.md) | `CleanUpTest` | 902a812 |
 | [After a recovery, a cluster that was never loaded takes no backup](recovery-spoils-a-restore.md) | `CatalogStateTest` | b60d6e0 |
 | [A change is refused with 409, and is then made](refused-change-is-made.md) | `ChangeOrderTest` | 5e6d25f |
 | [Removals of other samples keep a load from committing](removals-starve-load.md) | `ChangeOrderTest` | 5e6d25f |
 | [`remove` of a new sample does not stop the stopped load that brings it](remove-does-not-stop-stopped-load.md) | `ChangeOrderTest` | 96b3ae7 |
 | [A repeated `remove` names a version that has the sample](remove-names-version-with-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A voter that returns under another name is never replaced](renamed-voter-never-replaced.md) | `VoterFaultsTest` | 07cf372 |
-| [A repair fills the disks, and the catalog can then never restart](repair-fills-disks-and-locks-the-catalog.md) | `FileStoreTest` | 0f1f5d5 |
+| [A repair fills the disks, and the catalog can then never restart](repair-fills-disks-and-locks-the-catalog.md) | `FileStoreTest`, `SmallDiskTest` | 0f1f5d5 |
 | [Two full disks block a repair, though other nodes have room](repair-tries-one-stand-in.md) | `UpkeepTest` | 2371361 |
 | [Censuses of a repeat end the node that takes them](repeat-censuses-end-a-node.md) | `GatewayTest`, `ScatterPressureTest`, `e2e/memory.test.js` | df2e29f |
+| [The repeat of a change that was made gets 413, "Nothing was changed"](repeat-of-a-made-change-is-too-large.md) | `RefusedRepeatTest` | a439467 |
 | [A repeated restore is refused in a cluster that has been recovered](repeated-restore-after-a-recovery.md) | `BackupTest` | bc10284 |
 | [`string_agg` of one long value that a join repeats ends a node](repeated-text-ends-node.md) | `PlannerTest` | 7c53c4d |
 | [Of two genotype columns with one name, the first is loaded](repeated-vcf-column.md) | `MisreadRegionsTest` | 5945cf6 |
@@ -201,6 +229,8 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`restore` exits with 2 though it took effect](restore-exits-2-though-made.md) | `ChangeOnceTest` | 5e6d25f |
 | [A restore fails if a node is drained or restarted while it runs](restore-fails-beside-drain.md) | `CopiesTest` | d062bad |
 | [A restore fails if one node takes no files](restore-stops-at-one-full-disk.md) | `CopiesTest` | acc364f |
+| [A restore through a nearly full node is sent again for a minute, and tries no other](restore-through-a-full-node.md) | `FullDisksTest` | c114ec1 |
+| [Retags of a cohort with many attributes end the node, and it cannot start again](retagged-catalog-cannot-restart.md) | `CatalogStateTest` | b08d9d7 |
 | [Retagging other samples keeps a purge from committing](retags-starve-purge.md) | `ChangeOrderTest`, `PurgeTest` | 5e6d25f |
 | [A request that is still being sent outlives `revoke`](revoked-token-starts-query.md) | `CallersTest` | 736470b |
 | [A running query keeps its first picture of the replicas](running-query-keeps-old-replicas.md) | `GatewayTest`, `NeedTest`, `DrainTest` | e45065b |
@@ -208,7 +238,9 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A load gives up at its second lost connection](second-fault-ends-load.md) | `RetriesTest` | 5e6d25f |
 | [One listing of long `sequence_at` values ends a node](sequence-listing-ends-node.md) | `LongTextListingTest` | e45065b |
 | [`INTERSECT` and `coalesce` escape the checks on comparisons](set-operation-compares-in-silence.md) | `RefusalTest`, `StandardMeaningTest` | 8499ab2 |
+| [A stall of shared storage that holds up reads ends nodes](shared-stall-of-reads.md) | `StallsTest`, `HungDiskTest` | 2c79225 |
 | [The shell runs half a query when a comment ends in a semicolon](shell-runs-half-a-query.md) | `SqlShellTest` | 736470b |
+| [Calcite's simplifier fails its own checks after it works out a `nullif`](simplifier-breaks-its-own-rules.md) | `StandardMeaningTest` | 7c53c4d |
 | [`since_index` covers a change that its client cannot see yet](since-index-covers-unseen-change.md) | `ChangeOnceTest` | 935de13 |
 | [A change with `since` is made although one of its samples has changed](since-passes-over-changed-sample.md) | `ChangeOrderTest` | 16d67d0 |
 | [A slow disk on the leader holds up every change](slow-disk-on-leader-stops-changes.md) | `SlowLeaderTest` | 07cf372 |
@@ -221,11 +253,13 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [Items before `*`, over a join with USING, shift and lose columns](star-after-using-shifts-columns.md) | `StarsTest` | 233888e |
 | [`*` over a join gives one column the name of another](star-gives-a-column-anothers-name.md) | `StarsTest` | 233888e |
 | [A node that waits for its cluster logs stack traces](start-logs-stack-traces.md) | `ChoresTest` | 83f5568 |
+| [`status --wait` calls the cluster whole while an emptied node has no file](status-trusts-a-node-that-has-not-joined.md) | `ClusterStatusTest` | b7976e5 |
 | [`status` calls the cluster whole while a voter cannot vote](status-whole-beside-full-voter.md) | `VoterFaultsTest` | b60d6e0 |
 | [A stopped load is made after a later command, and undoes it](stopped-load-overrides-later-command.md) | `ChangeOrderTest`, `ChangeOnceTest` | 5e6d25f |
 | [`'same'` borrows the strand of another table](strand-borrowed-from-outer-table.md) | `RefusalTest` | 0e3aa42 |
 | [A subquery's conditions are taken to keep its outer row's loci apart](subquery-keeps-outer-loci-apart.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 0e3aa42 |
 | [SVLEN wins over END](svlen-overrides-end.md) | `MisreadRegionsTest` | 5945cf6 |
+| [A listing of long values in the format `table` ends a node](table-listing-ends-node.md) | `OutputFormatTest` | dffa652 |
 | [Pairing tumours with their normals fails with "no sample NA"](tagged-spreads-over-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [Censuses of a tandem repeat in 9,000 samples end the shards that hold it](tandem-repeat-censuses-end-shards.md) | `e2e/memory.test.js` | 5964ca8 |
 | [On two cores the catalog's tests use up the direct memory](tests-use-up-direct-memory-on-two-cores.md) | `OwnPastTest`, `VoterFaultsTest`, `RandomFaultsTest` | 73f11ff |
@@ -244,6 +278,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [One unreadable file blocks every update of a backup](unreadable-file-blocks-backup-update.md) | `BackupTest` | bc10284 |
 | [A file with an unreadable sector is never fetched again](unreadable-sector-never-repaired.md) | `FileStoreTest`, `ChoresTest` | dcfd46d |
 | [A file whose name could not be synced counts as a copy](unsynced-name-counts-as-durable.md) | `FileStoreTest` | dcfd46d |
+| [`up` fails after five minutes of a sound migration](up-gives-up-a-long-migration.md) | `PatienceTest` | ce91bc6 |
 | [`up` on a node's folder overwrites the secret and the only token](up-overwrites-secret-and-token.md) | `e2e/commands.test.js` | e88a160 |
 | [`up --recover` gives up nodes that it has yet to start, or drops the flag](up-recover-loses-versions.md) | `LocalClusterTest` | b60d6e0 |
 | [`up --recover` recovers nothing if a node cannot start](up-recover-stops-at-a-dead-node.md) | `LocalClusterTest` | 74cc77f |
@@ -259,6 +294,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A voter that dies while it is admitted blocks every later admission](voter-killed-while-admitted-is-never-admitted.md) | `VoterFaultsTest` | 84c322d |
 | [The voters stay in the zone that started first](voters-in-one-zone.md) | `VoterFaultsTest` | 07cf372 |
 | [Listings whose clients wait end the gateway node](waiting-listings-exhaust-gateway-heap.md) | `ScatterPressureTest` | e45065b |
+| [One load of a very wide sheet ends the node](wide-sheet-ends-node.md) | `HeapRoomTest` | 9c47482 |
 | [A window's value cannot be sought in a list](window-in-list-cannot-be-planned.md) | `StandardMeaningTest` | 0e3aa42 |
 | [Two readers of one `WITH` table see different rows](with-readers-see-different-rows.md) | `RowOrderTest` | 7c53c4d |
 | [One change through a node with a wrong date ends retained versions](wrong-date-ends-retained-versions.md) | `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |

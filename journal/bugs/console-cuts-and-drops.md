@@ -21,4 +21,4 @@ An independent model-run tester of the clients found these in Chromium. Each tes
 
 **Cost.** An answer of between 200 and 536 million characters was read whole before. Its download now runs the query again.
 
-**Left.** While six queries hold the connections, the Cluster page cannot list them. It says so, and that one can be cancelled in its tab. Its own calls could go without cookies too, but a proxy that signs users in needs them. That is the browser's limit, and the page's words are true.
+**Left.** While six queries hold the connections, the Cluster page cannot list them. It says so, and that one can be cancelled in its tab. Its own calls could go without cookies too, but a proxy that signs users in needs them. That is the browser's limit, and the page's words are true. An independent model-run tester of the fixes checked this against the promises, and found none still broken. It also saw that a reload within a second of fast typing can lose the last keys.

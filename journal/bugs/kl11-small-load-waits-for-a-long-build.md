@@ -19,4 +19,4 @@ A lead from a model-run tester, seen once each way. Small changes waited over 11
 
 No small change would remove it. A load that went first would move the dictionaries' ends, at which the running build has placed all its new text. That build would have to start again, and small loads could then starve it.
 
-An independent model-run tester checked that argument, and agrees that the wait breaks no promise.
+An independent model-run tester checked that argument, and agrees that the wait breaks no promise. So did a second.

@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `SweeperTest.fileOfAMergeThatSpansThePurgeIsWaitedFor`
+**Test:** `SweeperTest.fileOfWorkThatSpansThePurgeIsWaitedFor`
 
 Read in the code by an independent model-run tester, and shown only by the unit test. A merge that began before a purge goes on to write its output, from the old files, and only then is refused.
 
