@@ -56,7 +56,7 @@ test("a mistake gets a message and its exit code, and no stack trace", async () 
   );
   await assertFails(2, /bad\.fa:2: /, "load", "--dry-run", "bad.tsv");
   await assertFails(2, /--copies 1/, "up", "--nodes", "1", "--dir", "alone");
-  await assertFails(2, /is using/, "node", "--dir", node(0), "--secret-file", join(dir, "secret"));
+  await assertFails(4, /is using/, "node", "--dir", node(0), "--secret-file", join(dir, "secret"));
   await assertFails(3, /does not know the token/, "status", "--token", "wrong");
 });
 
