@@ -23,3 +23,5 @@ The manual admitted both. An independent model-run tester of the operator's tool
 **Left.** If the mark is lost too and the token is put back, the node answers from an empty cluster until another node starts. Waiting always for seeds would close that for a node that has some, at the price above. Versions that only lost voters knew exist nowhere else, and a partition cannot be told from a loss, so `--recover` stays the operator's word.
 
 An independent model-run tester checked these arguments. They hold for lost versions and partitions.
+
+A second tester found the edited tests slightly looser, since they set no upper bound on a leap. It also holds that the new start of the leap's growth every 100 days could be avoided, by counting from the cluster's founding. That was not built.

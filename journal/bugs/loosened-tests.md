@@ -55,4 +55,4 @@ No limit, wait or seed was eased.
 
 Seed 10 of the long build takes about 1.6 times the calm time, where the test asks for 1.5. Its build is sound, which a second test holds it to. That is a matter of speed, and was not worked on.
 
-**A test that failed on two cores.** `LoaderTest.unrelatedGenomesTravelWholeAndMakeFewTemplates` allowed three transfers of templates, and saw four. Each template that is made is also offered to further nodes in the background, so that count depends on timing, and it is not what the test is about. It now counts distinct templates, and allows two where it allowed up to three, and one transfer of each to a node.
+**A test that failed on two cores.** `LoaderTest.unrelatedGenomesTravelWholeAndMakeFewTemplates` allowed three transfers of templates, and saw four. Each template that is made is also offered to further nodes in the background, so that count depends on timing, and it is not what the test is about. It now counts distinct templates, and allows two where it allowed up to three, and one transfer of each to a node. An independent model-run tester judged that stricter about templates, and looser about transfers.

@@ -11,3 +11,5 @@ A suspicion from the code, which an independent model-run tester of the operator
 **Fix.** The five minutes start again whenever `status` has the migration as its only problem. A migration that keeps failing adds another, so `up` does not wait for ever.
 
 The test covers only the new way of waiting. The whole case takes six minutes, and only the tester's script shows it.
+
+A tester of the fix read that `up` would still give up if a migration goes on beside another problem, such as a missing third copy. That was not run.
