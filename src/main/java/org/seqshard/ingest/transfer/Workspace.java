@@ -22,11 +22,19 @@ public record Workspace(FileStore store) implements AutoCloseable {
 
   /** What cannot be deleted now goes at the next purge, or the node's next start. */
   public static void delete(Path folder) {
+    if (!tryToDelete(folder)) {
+      UNDELETED.add(folder);
+    }
+  }
+
+  /** For a folder that will be used again, and so must never be deleted later. */
+  public static boolean tryToDelete(Path folder) {
     try {
       Disk.delete(folder);
+      return true;
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", folder, e.toString());
-      UNDELETED.add(folder);
+      return false;
     }
   }
 

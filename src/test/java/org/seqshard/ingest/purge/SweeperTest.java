@@ -74,6 +74,8 @@ class SweeperTest {
         new Sweeper(catalog.at("a"), FileStore.scratch(folder.resolve("files")), () -> {});
     Path uploads = Files.createSymbolicLink(folder.resolve("uploads"), undeletable);
     try {
+      assertFalse(Workspace.tryToDelete(uploads.resolve("comm")));
+      assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
       Workspace.delete(uploads.resolve("comm"));
 
       assertThrows(UncheckedIOException.class, () -> sweeper.run(SweepTask.getDefaultInstance()));
