@@ -147,10 +147,11 @@ final class NodeCommand implements Callable<Integer> {
 
   private NodeSetup setup(Addresses addresses, Optional<FoundingMark> mark) throws IOException {
     seeds.forEach(NodeCommand::checkSeed);
+    List<String> toAsk = mark.map(own -> own.addedTo(seeds)).orElse(seeds);
     Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
     // Not "!exists", which also holds if the disk fails.
     if (Files.notExists(secret)) {
-      requireFirstOfItsCluster(secret);
+      requireFirstOfItsCluster(secret, toAsk);
     }
     Optional<Founding> founding = Optional.empty();
     if (create) {
@@ -158,7 +159,6 @@ final class NodeCommand implements Callable<Integer> {
       boolean mayBeLeftOver = mark.filter(FoundingMark::mayHaveFounded).isPresent();
       founding = Optional.of(new Founding(settings.settings(), token, mayBeLeftOver));
     }
-    List<String> toAsk = mark.map(own -> own.addedTo(seeds)).orElse(seeds);
     return new NodeSetup(
         dir, addresses, zone, cacheBytes(), readOrMake(secret), toAsk, founding, recover);
   }
@@ -166,13 +166,15 @@ final class NodeCommand implements Callable<Integer> {
   /**
    * A seed that runs has a secret already, and could never tell a node with another of its cluster.
    */
-  private void requireFirstOfItsCluster(Path secret) {
+  private void requireFirstOfItsCluster(Path secret, List<String> others) {
     String advice = "There is no " + secret + ". To join a cluster, copy its secret there. ";
     if (!create) {
       throw bad(advice + "To found one, add --create.");
     }
-    if (seeds.stream().anyMatch(NodeCommand::listens)) {
-      throw bad(advice + "A --join node is running, so to found a new one, leave out --join.");
+    if (others.stream().anyMatch(NodeCommand::listens)) {
+      throw bad(
+          advice
+              + "A node of one is running. To found a new one, leave out --join, and delete any mark beside --token-file.");
     }
   }
 

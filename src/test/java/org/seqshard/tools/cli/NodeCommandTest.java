@@ -147,17 +147,21 @@ class NodeCommandTest {
     assertTrue(Files.isSymbolicLink(secret));
   }
 
-  @Test
-  void founderMakesNoSecretBesideASeedThatRuns(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void founderMakesNoSecretBesideASeedThatRuns(boolean marked, @TempDir Path folder)
+      throws IOException {
     try (var seed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
         var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String other = "127.0.0.1:" + seed.getLocalPort();
+      Files.writeString(folder.resolve("token.founded-127.0.0.1-" + taken.getLocalPort()), other);
       int exitCode =
           Main.run(
               "node",
               "--create",
               "--dir=" + folder,
               "--peer-port=" + taken.getLocalPort(),
-              "--join=127.0.0.1:" + seed.getLocalPort());
+              marked ? "--token-file=" + folder.resolve("token") : "--join=" + other);
 
       assertEquals(ExitCode.BAD_REQUEST, exitCode);
     }
