@@ -22,6 +22,9 @@ final class Room {
    */
   private static final long MOST_ATTRIBUTES = 3_000_000;
 
+  /** A retag of all samples holds these twice for a while, which is 600 MB. */
+  private static final long MOST_NEWEST_ATTRIBUTES = 2_000_000;
+
   /** 10,000 samples with the longest description, of 17 KB, and a pinned earlier state of each. */
   static final long MOST_BYTES = 384 << 20;
 
@@ -55,6 +58,12 @@ final class Room {
     if (after.samples().stream().noneMatch(r -> r.getFromVersion() > before.version())) {
       return;
     }
+    if (attributes(newest(after)) > Math.max(MOST_NEWEST_ATTRIBUTES, attributes(newest(before)))) {
+      throw new SeqshardException(
+          ErrorCode.TOO_LARGE,
+          "The samples would have more than the %,d attributes of one version. Leave out some of the sheet's columns."
+              .formatted(MOST_NEWEST_ATTRIBUTES));
+    }
     if (attributes(after.samples()) > Math.max(MOST_ATTRIBUTES, attributes(before.samples()))) {
       throw new SeqshardException(
           ErrorCode.TOO_LARGE,
@@ -77,6 +86,10 @@ final class Room {
           ErrorCode.TOO_LARGE,
           "A cluster has at most %,d %ss. Remove one first.".formatted(MOST_NAMES, kind));
     }
+  }
+
+  private static List<SampleRecord> newest(CatalogState state) {
+    return state.samples().stream().filter(record -> record.getUntilVersion() == 0).toList();
   }
 
   private static long attributes(List<SampleRecord> records) {

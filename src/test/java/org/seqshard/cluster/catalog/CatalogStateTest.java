@@ -333,6 +333,13 @@ class CatalogStateTest {
     state = committed(pinned(state, "a"), Duration.ofHours(3), cohort);
     CatalogState full = pinned(state, "b");
     assertTooLarge(() -> committed(full, Duration.ofHours(4), cohort));
+
+    SampleRecord one = cohort.getFirst();
+    List<SampleRecord> twice =
+        IntStream.rangeClosed(1, 4000)
+            .mapToObj(id -> one.toBuilder().setId(id).setName("S" + id).build())
+            .toList();
+    assertTooLarge(() -> committed(state(), Duration.ZERO, twice));
   }
 
   @Test
