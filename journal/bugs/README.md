@@ -7,9 +7,10 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
+| [A version's number is used again after two voters lose their logs but keep their identities](deleted-logs-reuse-a-version.md) | see the entry |  |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
-| [A log of an unreleased build is replayed under the new bound on attributes](new-bound-replays-old-log.md) | see the entry |  |
+| [A log of an unreleased build is replayed under the new bound on attributes](new-bound-replays-old-log.md) | see the entry | 0552a75 |
 | [Three rare valid queries are refused](rare-valid-queries-refused.md) | `StandardMeaningTest` | 19bb6c2 |
 | [Work that ended one node is sent to the next](work-that-ended-a-node-goes-to-the-next.md) | `ScatterPressureTest` | 932b15e |
 
