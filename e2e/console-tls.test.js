@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { request } from "node:https";
@@ -146,7 +146,6 @@ test("a download holds the rows on the screen", async () => {
 
   for (const format of ["tsv", "csv", "json", "bed", "arrow"]) {
     assert.match(await downloaded(page, format), /s1/);
-    assert.ok(await page.locator("#rerun").isHidden());
   }
 });
 
@@ -156,12 +155,51 @@ const manyRows = (
 ) => `SELECT a.sample AS chrom, 0 AS chrom_start, row_number() OVER () AS chrom_end,
   '${"é".repeat(40)}' AS name FROM ${[..."abcdefghi"].slice(0, n).map((name) => `samples ${name}`)}`;
 
-test("known bug: the download of over 200,000 rows may hold other rows than the screen", async () => {
-  const page = await open(link(manyRows(9)));
-  await page.getByText("runs the query again").waitFor();
-  await page.route(isQuery, (route) => route.continue({ postData: "SELECT 'other' AS x" }));
+test("a download of over 200,000 rows holds the rows on the screen", async () => {
+  const sql = (chrom) => `${manyRows(9)} ORDER BY chrom_end`.replace("a.sample", `'${chrom}'`);
+  const page = await open(link(sql("first")));
+  await page.getByText("Stopped after 200,001 rows").waitFor();
+  await page.route(isQuery, (route) => route.continue({ postData: sql("second") }));
 
-  assert.equal(await downloaded(page, "tsv"), "x\nother\n");
+  const file = await downloaded(page, "tsv");
+  assert.ok(file.startsWith(await shownAsTsv(page)), "The screen shows other rows.");
+  assert.ok(file === (await ask("/v1/query", "POST", sql("second"))), "The file is not whole.");
+  assert.match(await page.locator("#summary").innerText(), /Stopped after 200,001 rows/);
+});
+
+/** One row of over two million letters. */
+const hugeRow = (chrom) => `SELECT '${chrom}' AS chrom, 0 AS chrom_start, 1 AS chrom_end,
+  ${Array(260).fill("x")} FROM (SELECT '${"A ".repeat(4000)}A' AS x)`;
+
+test("a download of a huge row holds the row on the screen", async () => {
+  const page = await open(link(hugeRow("first")));
+  await page.locator("#permalink").waitFor();
+  let sql;
+  await page.route(isQuery, (route) => route.continue({ postData: sql }));
+
+  for (const format of ["tsv", "csv", "bed", "arrow"]) {
+    sql = hugeRow(format);
+    const file = await downloaded(page, format);
+    await page.locator("#permalink").waitFor();
+    assert.equal(await page.locator("#answer td").first().textContent(), format);
+    assert.ok(file === (await ask(`/v1/query?format=${format}`, "POST", sql)), format);
+  }
+});
+
+test("a download that runs its query again leaves a later answer on the screen", async () => {
+  const page = await open(link(hugeRow("first")));
+  await page.locator("#permalink").waitFor();
+  const calls = new EventEmitter();
+  await page.route(/format=tsv/, (route) => calls.emit("held", route));
+  const file = downloaded(page, "tsv");
+  const [route] = await once(calls, "held");
+  await page.locator("textarea").fill("SELECT 'later' AS x");
+  await press(page, "Run");
+  assert.equal(await shownAsTsv(page), "x\nlater\n");
+  await route.continue();
+
+  assert.ok((await file).includes("first"));
+  assert.equal(await shownAsTsv(page), "x\nlater\n");
 });
 
 test("an answer that is converted in several pieces makes one file", async () => {

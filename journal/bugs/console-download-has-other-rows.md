@@ -1,8 +1,8 @@
 # A download held other rows than the screen
 
-**State:** partly fixed
+**State:** fixed
 
-**Test:** `e2e/console-tls.test.js`: "a download holds the rows on the screen", "the page saves the same files as the node gives", "an answer that is converted in several pieces makes one file", "known bug: the download of over 200,000 rows may hold other rows than the screen"; `ApiTest.convertedAnswerIsWhatItsQueryGives`, `.conversionThatWouldFillTheMemoryIsRefused`
+**Test:** `e2e/console-tls.test.js`: "a download holds the rows on the screen", "the page saves the same files as the node gives", "an answer that is converted in several pieces makes one file", "a download of over 200,000 rows holds the rows on the screen", "a download of a huge row holds the row on the screen", "a download that runs its query again leaves a later answer on the screen"; `ApiTest.convertedAnswerIsWhatItsQueryGives`, `.conversionThatWouldFillTheMemoryIsRefused`
 
 A review of the console in a browser found it at `bdbe2ca`.
 
@@ -18,4 +18,6 @@ The tests do not wait for chance: they change the query of any second run on its
 
 **Tries and wrong guesses.** Charging by the body's size alone would not do: a short value takes thirty times its bytes, and each Arrow column starts with up to 128 KiB. The test of a slow download held back every request for the file. There are now two, so it holds back the first.
 
-**Left.** An answer of over 200,000 rows, which the page says that it has cut off, is downloaded by a second run. So is one with a row of over two million characters, except as `json`. The page says so beside the answer, and the known-bug test asserts it.
+**Long answers.** The page does not hold an answer of over 200,000 rows, and cannot send back a row of over two million characters, so those still need a second run. That run now sends its first rows as JSON too, between the pieces of the file (`preview`), and they replace the rows on the screen. The node holds nothing more for it. The first two tests of this failed before.
+
+Two other ways were weighed and not built. Reading the second run as JSON and converting it would take thousands of requests for a gigabyte, any of which may be refused, and fails for a row past a body's limit. Showing the file's own first lines would need a reader of each format in the page, Arrow included.

@@ -19,6 +19,12 @@ paths:
         - { name: timeout, in: query, schema: { type: integer, minimum: 1, maximum: 86400, default: 600 }, description: Seconds }
         - { name: search, in: query, schema: { enum: [auto, seek, local, scan], default: auto } }
         - { name: label, in: query, schema: { type: string }, description: Lets /v1/query/failure give the cause of a broken transfer }
+        - name: preview
+          in: query
+          schema: { type: integer, minimum: 1, maximum: 2147483647 }
+          description: >
+            Sends so many of the first rows also in the format json, mixed with the answer. Each piece
+            follows its length, a big-endian 32-bit integer that is negative for a piece of the preview.
       requestBody:
         required: true
         content:
@@ -47,6 +53,7 @@ paths:
             text/csv: {}
             text/plain: {}
             application/vnd.apache.arrow.stream: {}
+            application/octet-stream: {}
             application/json:
               schema:
                 type: object

@@ -1,7 +1,7 @@
 // Reads an answer in the json format, and cuts it into pieces for the node to convert.
 
 /** More than any one-row-a-sample answer has; a longer one is cut off here, and downloaded. */
-const MOST_ROWS = 200_000;
+export const MOST_ROWS = 200_000;
 /** Parsing may double a text, and a browser's longest has 536 million letters. */
 const MOST_LETTERS = 200_000_000;
 /** The letters of rows in one request, and in one row: far below a node's limits on a body. */
@@ -65,6 +65,31 @@ export async function readAnswer(pieces) {
     whole,
     json,
   };
+}
+
+/** Gives the preview in an answer that has one, and passes on the rest: the pieces of the file. */
+export async function* previewIn(pieces, onFile) {
+  const header = new DataView(new ArrayBuffer(4));
+  let filled = 0;
+  let left = 0;
+  for await (const piece of pieces) {
+    const preview = [];
+    const file = [];
+    for (let at = 0; at < piece.length; ) {
+      if (left === 0) {
+        header.setUint8(filled, piece[at++]);
+        filled = (filled + 1) % header.byteLength;
+        left = filled === 0 ? Math.abs(header.getInt32(0)) : 0;
+      } else {
+        const part = piece.subarray(at, at + left);
+        (header.getInt32(0) < 0 ? preview : file).push(part);
+        at += part.length;
+        left -= part.length;
+      }
+    }
+    onFile(new Blob(file));
+    yield* preview;
+  }
 }
 
 /** Whether the file can be made of the rows that were read. A second run may give other rows. */

@@ -1,6 +1,6 @@
 // Calls the node that served the page.
 
-import { bodiesOf, readAnswer } from "./answer.js";
+import { bodiesOf, MOST_ROWS, previewIn, readAnswer } from "./answer.js";
 import { watched } from "./silence.js";
 
 const ARROW_END_BYTES = 8;
@@ -49,10 +49,12 @@ export const get = async (path, signal) => (await call(path, { signal })).json()
 
 class BrokenTransfer extends Error {}
 
+const since = (start) => Math.round(performance.now() - start);
+
 /** Gives the version that is read, and the answer's pieces as they arrive. */
-async function post(sql, version, format, signal) {
+async function post(sql, version, options, signal) {
   const label = crypto.getRandomValues(new Uint32Array(2)).join("-");
-  const parameters = new URLSearchParams({ format, label, ...(version && { version }) });
+  const parameters = new URLSearchParams({ ...options, label, ...(version && { version }) });
   const response = await call(`v1/query?${parameters}`, { method: "POST", body: sql, signal });
   const reader = response.body.getReader();
   async function* pieces() {
@@ -73,15 +75,27 @@ async function post(sql, version, format, signal) {
   return { version: response.headers.get("Seqshard-Version"), pieces: pieces() };
 }
 
+/** Runs a query for a file. Gives {file, answer}: the answer is what `query` gives, of this run. */
 export async function download(sql, version, format, signal, onProgress) {
+  const start = performance.now();
   const parts = [];
   let bytes = 0;
-  for await (const piece of (await post(sql, version, format, signal)).pieces) {
-    parts.push(new Blob([piece]));
-    bytes += piece.length;
+  const { pieces } = await post(sql, version, { format, preview: MOST_ROWS + 1 }, signal);
+  const preview = previewIn(pieces, (part) => {
+    parts.push(part);
+    bytes += part.size;
     onProgress(bytes);
+  });
+  try {
+    // Without `return`, a reader that has enough does not end the transfer.
+    const answer = await readAnswer({
+      [Symbol.asyncIterator]: () => ({ next: () => preview.next() }),
+    });
+    while (!(await preview.next()).done);
+    return { file: new Blob(parts), answer: { ...answer, version, millis: since(start) } };
+  } finally {
+    await preview.return();
   }
-  return new Blob(parts);
 }
 
 /** Has the node write an answer. Each piece comes with the header and end of a file without rows. */
@@ -100,9 +114,10 @@ export async function convert(answer, format, signal, onProgress) {
 }
 
 async function read(sql, version, signal) {
-  const answer = await post(sql, version, "json", signal);
+  const start = performance.now();
+  const answer = await post(sql, version, { format: "json" }, signal);
   try {
-    return { version: answer.version, ...(await readAnswer(answer.pieces)) };
+    return { version: answer.version, ...(await readAnswer(answer.pieces)), millis: since(start) };
   } catch (cause) {
     signal.throwIfAborted();
     const reason =
@@ -111,5 +126,5 @@ async function read(sql, version, signal) {
   }
 }
 
-/** Gives what readAnswer does, and the version that was read. */
+/** Gives what readAnswer does, the version that was read, and the millis that it took. */
 export const query = (sql, version, signal) => watched(read(sql, version, signal));

@@ -29,7 +29,6 @@ function setBusy(busy) {
   byId("cancel").hidden = !busy;
   byId("keep").hidden = busy;
   byId("age").hidden = busy;
-  showRerun();
 }
 
 /** A plot if the answer has one row a sample and ends in a number; else nothing. */
@@ -78,11 +77,9 @@ async function pin() {
   showAge(await pinned.json());
 }
 
-function showRerun() {
-  byId("rerun").hidden = byId("keep").hidden || holdsAll(shown.answer, byId("format").value);
-}
+export const run = (sql, version) => show(sql, (signal) => query(sql, version, signal));
 
-export async function run(sql, version) {
+async function show(sql, getAnswer) {
   clearResult();
   running = new AbortController();
   const { signal } = running;
@@ -90,9 +87,7 @@ export async function run(sql, version) {
   byId("summary").textContent = "Running…";
   byId("answer").replaceChildren();
   try {
-    const start = performance.now();
-    const answer = await query(sql, version, signal);
-    const millis = Math.round(performance.now() - start);
+    const answer = await getAnswer(signal);
     // The answer stands even if these fail, as when its version has ended meanwhile.
     const [plots, versions] = await Promise.all([
       plotsOf(sql, answer, signal).catch(({ message }) => [
@@ -104,7 +99,7 @@ export async function run(sql, version) {
     byId("answer").replaceChildren(table(answer.names, answer.rows, answer.numeric), ...plots);
     const size = counted(answer.rows.length, "row");
     byId("summary").textContent = answer.whole
-      ? `${size} from version ${answer.version} in ${millis} ms`
+      ? `${size} from version ${answer.version} in ${answer.millis} ms`
       : `Stopped after ${size} of version ${answer.version}. Download the answer to get all of it.`;
     shown = { sql, version: answer.version, answer };
     byId("permalink").href = linkTo({ sql, version: answer.version });
@@ -128,7 +123,13 @@ function setSaving(busy) {
 
 async function fileOf({ sql, version, answer }, format, signal, progress) {
   if (!holdsAll(answer, format)) {
-    return download(sql, version, format, signal, progress);
+    const gone = running.signal;
+    const again = await download(sql, version, format, signal, progress);
+    // A second run may give other rows, and the screen must have those of the file.
+    if (!gone.aborted) {
+      show(sql, () => again.answer);
+    }
+    return again.file;
   }
   if (format !== "json") {
     return convert(answer, format, signal, progress);
@@ -164,7 +165,6 @@ async function save() {
 }
 
 byId("cancel").addEventListener("click", clearResult);
-byId("format").addEventListener("change", showRerun);
 byId("download").addEventListener("click", () => save().catch(showError));
 byId("stop-saving").addEventListener("click", () => saving.abort());
 byId("pin").addEventListener("click", () => pin().catch(showError));

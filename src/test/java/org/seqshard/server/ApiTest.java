@@ -6,11 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,6 +127,29 @@ class ApiTest {
     assertArrayEquals(
         client.send(query.with("format", format)).bytes(),
         client.send(Call.post("/v1/convert", answer).with("format", format)).bytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tsv", "csv", "json", "bed", "arrow"})
+  void previewComesBesideTheWholeAnswer(String format) throws IOException {
+    String sql = "SELECT locus, sample FROM regions ORDER BY locus, sample LIMIT ";
+    Call query = Client.queryCall(sql + 5).with("format", format);
+    Client client = cluster.client();
+    var file = new ByteArrayOutputStream();
+    var preview = new ByteArrayOutputStream();
+
+    var mixed = ByteBuffer.wrap(client.send(query.with("preview", "2")).bytes());
+    while (mixed.hasRemaining()) {
+      int length = mixed.getInt();
+      var piece = new byte[Math.abs(length)];
+      mixed.get(piece);
+      (length < 0 ? preview : file).write(piece);
+    }
+
+    assertArrayEquals(client.send(query).bytes(), file.toByteArray());
+    assertArrayEquals(
+        client.send(Client.queryCall(sql + 2).with("format", "json")).bytes(),
+        preview.toByteArray());
   }
 
   @ParameterizedTest

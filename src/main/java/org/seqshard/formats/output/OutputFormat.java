@@ -50,8 +50,18 @@ public enum OutputFormat {
 
   /** Writes and flushes all rows and returns their number. Closes neither rows nor stream. */
   public long write(Result result, OutputStream out) throws IOException {
+    return write(result, start(result.headings(), out), out);
+  }
+
+  /** The same, with so many of the first rows also as JSON. See {@link PreviewWriter}. */
+  public long writeWithPreview(Result result, long rows, OutputStream out) throws IOException {
+    return write(result, new PreviewWriter(this, result.headings(), rows, out), out);
+  }
+
+  private static long write(Result result, BatchWriter writer, OutputStream out)
+      throws IOException {
     long rows = 0;
-    try (BatchWriter writer = start(result.headings(), out)) {
+    try (writer) {
       for (RowBatch batch = result.rows().next(); batch != null; batch = result.rows().next()) {
         writer.write(batch);
         rows += batch.rows();
@@ -62,7 +72,7 @@ public enum OutputFormat {
     return rows;
   }
 
-  private BatchWriter start(List<Heading> headings, OutputStream out) throws IOException {
+  BatchWriter start(List<Heading> headings, OutputStream out) throws IOException {
     return switch (this) {
       case TSV -> new DelimitedWriter(headings, Dialect.TSV, out);
       case CSV -> new DelimitedWriter(headings, Dialect.CSV, out);

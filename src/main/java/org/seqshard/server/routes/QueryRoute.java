@@ -54,7 +54,9 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
     exchange.setTimeout(
         Duration.ofSeconds(
             exchange.number("timeout", 1, LONGEST_TIMEOUT_SECONDS).orElse(USUAL_TIMEOUT_SECONDS)));
-    body.use(admission, (ticket, bytes) -> answer(exchange, ticket, bytes, format, search));
+    long preview = exchange.number("preview", 1, Integer.MAX_VALUE).orElse(0L);
+    body.use(
+        admission, (ticket, bytes) -> answer(exchange, ticket, bytes, format, preview, search));
   }
 
   static OutputFormat format(Exchange exchange) {
@@ -62,7 +64,12 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
   }
 
   private void answer(
-      Exchange exchange, LaneTicket ticket, byte[] body, OutputFormat format, Search search)
+      Exchange exchange,
+      LaneTicket ticket,
+      byte[] body,
+      OutputFormat format,
+      long preview,
+      Search search)
       throws IOException {
     try (MemoryBudget.Lease memory = MemoryBudget.OF_HEAP.new Lease("The query's text")) {
       Query query = parse(body, memory);
@@ -77,8 +84,13 @@ public record QueryRoute(Catalog catalog, Engines engines, Sql sql, Admission ad
           exchange.setHeader("Seqshard-Version", Long.toString(engine.dataset().version()));
           exchange.note("version", engine.dataset().version());
           exchange.send(
-              format.contentType(),
-              out -> exchange.note("rows", format.write(result, out)),
+              preview > 0 ? "application/octet-stream" : format.contentType(),
+              out ->
+                  exchange.note(
+                      "rows",
+                      preview > 0
+                          ? format.writeWithPreview(result, preview, out)
+                          : format.write(result, out)),
               ticket::beginAnswer);
         }
       }
