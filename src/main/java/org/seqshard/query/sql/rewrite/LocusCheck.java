@@ -73,10 +73,11 @@ public record LocusCheck(Condition a, Condition b) {
     var origins = new Origins(plan);
     Rewrite visit =
         operator -> {
-          for (List<Lineage> loci : comparedIn(operator, origins)) {
-            if (OuterValues.copy(plan, operator)) {
-              break;
-            }
+          List<List<Lineage>> compared = comparedIn(operator, origins);
+          if (compared.isEmpty() || OuterValues.copy(plan, operator)) {
+            return operator;
+          }
+          for (List<Lineage> loci : compared) {
             checks.add(
                 new LocusCheck(rowsOf(loci.getFirst(), origins), rowsOf(loci.getLast(), origins)));
             Field apart = new KeptApart(plan, origins, operator, loci).by();

@@ -66,19 +66,22 @@ final class StepRel extends AbstractRelNode implements EnumerableRel {
         PhysTypeImpl.of(implementor.getTypeFactory(), getRowType(), JavaRowFormat.ARRAY);
     Expression input = Expressions.call(Linq4j.class, "emptyEnumerable");
     if (!inputs.isEmpty()) {
-      Result child =
-          implementor.visitChild(this, 0, (EnumerableRel) inputs.getFirst(), Prefer.ARRAY);
-      JavaRowFormat format = JavaRowFormat.ARRAY.optimize(inputs.getFirst().getRowType());
-      BlockBuilder source = step instanceof TriedRow ? new BlockBuilder() : code;
-      input = child.physType.convertTo(source.append("input", child.block), format);
-      if (step instanceof TriedRow) {
-        source.add(Expressions.return_(null, input));
-        input =
-            Expressions.call(
-                TriedRow.class, "deferred", Expressions.lambda(Function0.class, source.toBlock()));
-      }
+      input = step instanceof TriedRow ? deferredInput(implementor) : input(implementor, code);
     }
     code.add(Expressions.call(implementor.stash(step, Step.class), BIND, DataContext.ROOT, input));
     return implementor.result(type, code.toBlock());
+  }
+
+  private Expression input(EnumerableRelImplementor implementor, BlockBuilder code) {
+    Result child = implementor.visitChild(this, 0, (EnumerableRel) inputs.getFirst(), Prefer.ARRAY);
+    JavaRowFormat format = JavaRowFormat.ARRAY.optimize(inputs.getFirst().getRowType());
+    return child.physType.convertTo(code.append("input", child.block), format);
+  }
+
+  private Expression deferredInput(EnumerableRelImplementor implementor) {
+    var code = new BlockBuilder();
+    code.add(Expressions.return_(null, input(implementor, code)));
+    return Expressions.call(
+        TriedRow.class, "deferred", Expressions.lambda(Function0.class, code.toBlock()));
   }
 }
