@@ -10,6 +10,7 @@ import org.apache.calcite.rel.RelCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Intersect;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
@@ -89,6 +90,14 @@ public final class Metadata extends RelMetadataQuery {
                           !known.isA(KeptApart.DIFFERENCES)
                               || RelOptUtil.InputFinder.bits(known).cardinality() < 2)
                   .toList());
+      // Calcite's own runs the conditions to find those that imply others, and cannot run ours.
+      case Intersect common ->
+          RelOptPredicateList.of(
+              rex,
+              common.getInputs().stream()
+                  .flatMap(input -> getPulledUpPredicates(input).pulledUpPredicates.stream())
+                  .distinct()
+                  .toList());
       // Calcite's own fails on a subquery and on a comparison with NULL.
       case Filter filter ->
           getPulledUpPredicates(filter.getInput())
@@ -150,11 +159,15 @@ public final class Metadata extends RelMetadataQuery {
   }
 
   private List<RexNode> harmless(RelNode side, List<RexNode> conditions) {
-    // They come with the types of the other side's columns, which may not allow NULL.
-    List<RexNode> copies =
-        new ArrayList<>(
-            RexUtil.fixUp(
-                Rels.rex(side), conditions, RelOptUtil.getFieldTypeList(side.getRowType())));
+    // They come with the types of other columns, which may be shorter or not allow NULL.
+    var ownTypes =
+        new RexShuttle() {
+          @Override
+          public RexNode visitInputRef(RexInputRef column) {
+            return RexInputRef.of(column.getIndex(), side.getRowType());
+          }
+        };
+    List<RexNode> copies = new ArrayList<>(ownTypes.apply(conditions));
     copies.replaceAll(condition -> Harmless.copy(side, withNullableCases(side, condition)));
     copies.removeIf(RexNode::isAlwaysTrue);
     if (!copies.isEmpty()) {
