@@ -2,7 +2,7 @@
 
 **State:** open
 
-**Test:** expected to fail: `StandardMeaningTest.rightJoinToAnIntersectOfAListIsPlanned`, `subQueryReadsAColumnOfItsOuterUsing`
+**Test:** expected to fail: `StandardMeaningTest.subQueryReadsAColumnOfItsOuterUsing`
 
 An independent model-run tester of the fixes found them. Each gets a 400, and none a wrong answer. No fix was tried.
 

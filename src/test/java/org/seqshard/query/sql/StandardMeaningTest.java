@@ -204,12 +204,47 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(WITH_A_VALUE_THAT_FAILS + query, rows);
   }
 
-  @Test
-  @ExpectedToFail
-  void rightJoinToAnIntersectOfAListIsPlanned() {
-    KnownAnswersTest.assertBothModesGive(
-        "SELECT count(*) FROM regions r RIGHT JOIN (SELECT * FROM (VALUES 'g2', 'Z') t(a) INTERSECT SELECT name FROM regions) w ON w.a = r.name",
-        "1");
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT count(*) FROM regions r RIGHT JOIN (SELECT * FROM (VALUES 'g2', 'Z') t(a) INTERSECT SELECT name FROM regions) w ON w.a = r.name => 1
+          SELECT a, name FROM regions r RIGHT JOIN (SELECT * FROM (VALUES 'g2', 'Z') t(a) EXCEPT SELECT name FROM regions) w ON w.a = r.name => Z null
+          SELECT count(*), count(a) FROM regions LEFT JOIN (SELECT * FROM (VALUES 'g2', 'Z') t(a) INTERSECT SELECT * FROM (VALUES 'g2', 'Y') t(a)) w ON '' IN ('D') => 4 0
+          """)
+  void joinToASetOperationIsPlanned(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample FROM samples s WHERE (SELECT tag FROM UNNEST(s.tags) t(tag) ORDER BY tag LIMIT 1) NOT IN (SELECT 'lung') => A
+          SELECT sample FROM samples WHERE (SELECT count(*) FROM regions WHERE name = 'none' GROUP BY ROLLUP(sample)) < ALL (SELECT contigs FROM samples) => A; B
+          SELECT sample FROM samples s WHERE (SELECT count(*) FROM regions r WHERE r.sample = s.sample) >= ALL (SELECT count(*) FROM regions GROUP BY sample) => A
+          SELECT sample, (SELECT max(score) FROM regions r WHERE r.sample = s.sample) + 17 IN (SELECT chrom_start FROM regions) FROM samples s => A true; B null
+          """)
+  void valueBeforeInMayHoldASubQuery(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample, n FROM samples s JOIN LATERAL (SELECT count(*) AS n FROM regions r WHERE r.sample = s.sample) x ON n > (SELECT count(*) FROM regions p WHERE p.sample = s.sample AND p.chrom_start = 0) => A 3
+          SELECT sample, n FROM samples s LEFT JOIN LATERAL (SELECT count(*) AS n FROM regions r WHERE r.sample = s.sample) x ON EXISTS (SELECT 1 FROM regions WHERE score > n AND chrom_end <= bases) => A null; B 1
+          SELECT sample, tag FROM samples s JOIN UNNEST(tags) t(tag) ON EXISTS (SELECT 1 FROM regions r WHERE r.sample = s.sample AND chrom_end = length(tag)) => B lung
+          """)
+  void subQueryInTheOnOfALateralReadsBothSides(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
   @Test

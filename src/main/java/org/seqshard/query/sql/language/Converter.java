@@ -17,8 +17,10 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.hint.RelHint;
 import org.apache.calcite.rel.logical.LogicalFilter;
@@ -168,6 +170,16 @@ final class Converter extends SqlToRelConverter {
     if (from instanceof SqlJoin join && join.getJoinType().generatesNullsOnLeft()) {
       markIfAfterComma(select, join);
     }
+  }
+
+  @Override
+  protected RelNode createJoin(
+      Blackboard tables, RelNode left, RelNode right, RexNode condition, JoinRelType type) {
+    RelNode joined = super.createJoin(tables, left, right, condition, type);
+    return joined instanceof Correlate lateral
+        ? LateralOn.mended(
+            lateral, row -> tables.scope.getNode().equals(selectsOfOuterRows.get(row)))
+        : joined;
   }
 
   private void markIfAfterComma(Blackboard select, SqlJoin join) {

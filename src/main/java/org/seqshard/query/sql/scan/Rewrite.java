@@ -26,7 +26,9 @@ public interface Rewrite {
         copy.accept(
             new RexShuttle() {
               @Override
-              public RexNode visitSubQuery(RexSubQuery subQuery) {
+              public RexNode visitSubQuery(RexSubQuery original) {
+                // The value before IN, ANY or ALL may hold subqueries too.
+                var subQuery = (RexSubQuery) super.visitSubQuery(original);
                 RelNode rewritten = everywhere(subQuery.rel);
                 return rewritten.equals(subQuery.rel) ? subQuery : subQuery.clone(rewritten);
               }
