@@ -1,7 +1,7 @@
 # A flood of new TLS connections fails other users' queries
 
-**State:** partly fixed
-**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`; expected to fail: `HandshakeFloodTest.abandonedHandshakeGivesUpItsPlaceBeforeItsTurn`
+**State:** fixed
+**Test:** `HandshakeFloodTest`, and the harness's `FLOOD`
 
 The fault harness found it, and its rule was then eased. With the rule back and nodes pinned to a core each, it showed in the first run.
 
@@ -47,8 +47,23 @@ That fix left a client at the flood's own address, as behind one proxy, to be bu
 
 The three tests for this failed before, two of them with "Cannot connect".
 
-## What is left
+## Abandoned handshakes
 
-Before a handshake nothing but the address tells users apart, so such a client still shares the flood's delay. One that connects only once, with a short limit, can time out.
+We wrote above that no flood can bury the one-byte check. An independent model-run tester of that fix showed that one can, in three runs of four. A connection whose client had left kept its place until its turn, so bursts of abandoned handshakes filled the node's 4,096 places, and the check waited in the kernel's backlog. `query` and `load` then said "Cannot connect" after 12 to 15 s.
 
-We wrote above that no flood can bury the one-byte check. An independent model-run tester of that fix showed that one can, in three runs of four. A connection whose client has left keeps its place until its turn, so bursts of abandoned handshakes fill the node's 4,096 places, and the check waits in the kernel's backlog. `query` and `load` then said "Cannot connect" after 12 to 15 s. No fix was tried; it would have to notice a hang-up while the connection waits.
+A waiting connection now looks for a hang-up after 10 ms, and then ever more rarely, down to twice a second. It leaves the line at once if it finds one. A shared selector would notice sooner, but needs a thread and a hand-over of each channel. A limit on the wait would drop patient clients too.
+
+`abandonedHandshakeGivesUpItsPlaceBeforeItsTurn` failed before. It now gives out no turn at all, where it used to sleep and hope that none came.
+
+One node on one shared core got 4,000 hellos a second for 50 s, each abandoned after 0.3 s. The load average was about 90, and there was one run each. No `query` failed in either, so these runs show the full places but not the tester's "Cannot connect".
+
+| | the node's open files, 158 of them at rest | queries beside the flood, and the longest |
+| --- | --- | --- |
+| before | over 4,000 in 14 of 19 looks | 19, 4 s |
+| after | at most 1,886 in 23 looks | 23, the first 6 s and then 2 s |
+
+Seed 4105 on three nodes then kept every rule through 16 floods.
+
+## Limits
+
+Before a handshake nothing but the address tells users apart, so a client at the flood's address shares its delay. One that connects only once, with a short limit, can time out. A hang-up behind a hello of over 4 KiB is not seen before its turn.

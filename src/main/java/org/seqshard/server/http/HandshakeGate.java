@@ -1,5 +1,6 @@
 package org.seqshard.server.http;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
@@ -10,6 +11,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ final class HandshakeGate extends SSLSocketFactory {
 
   private static final int HELLO_BYTES = 4 << 10;
   private static final Duration LOOK_EVERY = Duration.ofMillis(10);
+
+  /** Looks at a waiting connection grow this rare, since thousands may wait. */
+  private static final Duration LONGEST_UNWATCHED = Duration.ofMillis(500);
 
   /** A client that reads nothing could hold up the reply to its hello. */
   private static final int MOST_LOOKS = 100;
@@ -52,14 +57,10 @@ final class HandshakeGate extends SSLSocketFactory {
       socket.getOutputStream().write(ALERT);
       throw new EOFException();
     }
-    turns.ask(socket.getInetAddress()).join();
+    ByteBuffer hello = ByteBuffer.allocate(HELLO_BYTES).put((byte) first);
+    awaitTurn(socket, hello);
     var answered = new CountDownLatch(1);
     Thread.startVirtualThread(() -> passTurn(socket, answered));
-    ByteBuffer hello = ByteBuffer.allocate(HELLO_BYTES).put((byte) first);
-    if (!readArrived(socket.getChannel(), hello)) {
-      answered.countDown();
-      throw new EOFException();
-    }
     // TLS closes this when it has answered the hello and reads on.
     var read =
         new ByteArrayInputStream(hello.array(), 0, hello.position()) {
@@ -71,15 +72,40 @@ final class HandshakeGate extends SSLSocketFactory {
     return sockets.createSocket(socket, read, autoClose);
   }
 
-  /** False if the client has given up, so that its handshake would be wasted. */
-  private static boolean readArrived(SocketChannel channel, ByteBuffer bytes) throws IOException {
+  /**
+   * Throws, and holds no turn, once the client has given up. Its handshake would be wasted, and its
+   * connection is one of a limited number.
+   */
+  private void awaitTurn(Socket socket, ByteBuffer hello) throws IOException {
+    InetAddress client = socket.getInetAddress();
+    CompletableFuture<Void> turn = turns.ask(client);
+    var come = new CountDownLatch(1);
+    var _ = turn.thenRun(come::countDown);
+    try {
+      Duration pause = LOOK_EVERY;
+      boolean hasTurn;
+      do {
+        hasTurn = Uninterruptibles.awaitUninterruptibly(come, pause);
+        readArrived(socket.getChannel(), hello);
+        pause = Comparators.min(pause.multipliedBy(2), LONGEST_UNWATCHED);
+      } while (!hasTurn);
+    } catch (IOException | RuntimeException e) {
+      turns.giveUp(client, turn);
+      throw e;
+    }
+  }
+
+  /** A hang-up shows only behind the bytes that came before it. */
+  private static void readArrived(SocketChannel channel, ByteBuffer bytes) throws IOException {
     channel.configureBlocking(false);
     int count;
     do {
       count = channel.read(bytes);
     } while (count > 0);
     channel.configureBlocking(true);
-    return count == 0;
+    if (count < 0) {
+      throw new EOFException();
+    }
   }
 
   /** A handshake that fails shows only in its socket. */

@@ -44,6 +44,17 @@ final class HandshakeTurns {
     return turn;
   }
 
+  /** Leaves the line, or passes the turn on if it has come meanwhile. */
+  @SuppressWarnings("UndefinedEquals") // A turn is equal only to itself.
+  synchronized void giveUp(InetAddress client, CompletableFuture<Void> turn) {
+    Line line = waiting.get(client);
+    if (line == null || !line.turns.remove(turn)) {
+      pass();
+    } else if (line.turns.isEmpty()) {
+      waiting.remove(client);
+    }
+  }
+
   synchronized void pass() {
     var next = waiting.pollFirstEntry();
     if (next == null) {

@@ -2,6 +2,8 @@ package org.seqshard.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.io.Closer;
@@ -17,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
@@ -30,9 +33,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
@@ -40,9 +46,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.net.Authority;
 import org.seqshard.cluster.net.Security;
+import org.seqshard.common.Patience;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 
@@ -188,23 +194,47 @@ class HandshakeFloodTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("journal/bugs/kb8-flood-of-handshakes.md")
-  void abandonedHandshakeGivesUpItsPlaceBeforeItsTurn()
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedHandshakeGivesUpItsPlaceBeforeItsTurn(boolean resets)
       throws IOException, NoSuchAlgorithmException {
-    try (var service = open();
-        var closer = Closer.create()) {
-      random.holdsAll.set(true);
-      closer.register(random.released::countDown);
-      flood(service, hello(), closer);
-      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-      Socket last = flood(service, hello(), closer).getFirst();
-      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-      last.shutdownOutput();
-      last.setSoTimeout(2000);
+    InetAddress address = InetAddress.getLoopbackAddress();
+    var turns = new HandshakeTurns(0);
+    var gate = new HandshakeGate(tls().sslContext().getSocketFactory(), turns);
+    try (var closer = Closer.create()) {
+      var port =
+          closer.register(ServerSocketChannel.open().bind(new InetSocketAddress(address, 0)));
+      Socket client = closer.register(new Socket(address, port.socket().getLocalPort()));
+      Socket accepted = closer.register(port.accept()).socket();
+      client.getOutputStream().write(hello());
+      var handshake = new FutureTask<>(() -> gate.createSocket(accepted, null, true));
+      Thread waiter = Thread.ofPlatform().daemon().start(handshake);
+      assertTrue(
+          Patience.await(Duration.ofMinutes(1), () -> LockSupport.getBlocker(waiter) != null));
 
-      assertEquals(-1, last.getInputStream().read());
+      client.setSoLinger(resets, 0);
+      client.close();
+
+      var ended = assertThrows(ExecutionException.class, () -> handshake.get(1, TimeUnit.MINUTES));
+      assertInstanceOf(IOException.class, ended.getCause());
     }
+    var next = turns.ask(address);
+    turns.pass();
+    assertTrue(next.isDone());
+    turns.pass();
+    assertTrue(turns.ask(address).isDone(), "a turn went to the one that had left");
+  }
+
+  @Test
+  void turnThatComesAsItsClientLeavesIsPassedOn() {
+    InetAddress address = InetAddress.getLoopbackAddress();
+    var turns = new HandshakeTurns(1);
+    var first = turns.ask(address);
+    var second = turns.ask(address);
+
+    turns.giveUp(address, first);
+
+    assertTrue(second.isDone());
   }
 
   @ParameterizedTest
