@@ -14,6 +14,7 @@ import org.seqshard.common.columns.Heading;
  * Where a result holds each field of BED6; -1 for one that it lacks.
  *
  * @param locus gives whichever of chrom, start and end has no column
+ * @param ownLocus a column of the name that is left out where it only repeats the position
  * @param name the columns whose values, joined by bars, make the name
  * @param rawScore whether the score is written as it is, and not as BED allows
  */
@@ -22,6 +23,7 @@ record BedColumns(
     int start,
     int end,
     int locus,
+    int ownLocus,
     List<Integer> name,
     int score,
     boolean rawScore,
@@ -35,8 +37,11 @@ record BedColumns(
     int start = place(headings, "chrom_start", ColumnType.INTEGER);
     int end = place(headings, "chrom_end", ColumnType.INTEGER);
     int strand = headings.indexOf(new Heading("strand", ColumnType.TEXT));
-    int locus = headings.stream().map(Heading::type).toList().indexOf(ColumnType.LOCUS);
-    if (locus < 0 && (chrom < 0 || start < 0 || end < 0)) {
+    boolean spelledOut = chrom >= 0 && start >= 0 && end >= 0;
+    int locus =
+        spelledOut ? -1 : headings.stream().map(Heading::type).toList().indexOf(ColumnType.LOCUS);
+    int ownLocus = spelledOut ? headings.indexOf(new Heading("locus", ColumnType.LOCUS)) : -1;
+    if (locus < 0 && !spelledOut) {
       throw new SeqshardException(
           ErrorCode.BAD_QUERY,
           "BED needs a position. Select chrom, chrom_start and chrom_end, or locus.");
@@ -52,7 +57,7 @@ record BedColumns(
     List<Integer> name =
         IntStream.range(0, names.size()).filter(i -> !placed.contains(i)).boxed().toList();
     boolean raw = score >= 0 && names.get(score).equals(RAW_SCORE);
-    return new BedColumns(chrom, start, end, locus, name, score, raw, strand);
+    return new BedColumns(chrom, start, end, locus, ownLocus, name, score, raw, strand);
   }
 
   private static int place(List<Heading> headings, String name, ColumnType type) {

@@ -36,16 +36,25 @@ final class BedWriter implements BatchWriter {
 
   private void writeRow(List<Column> columns, int row) throws IOException {
     Locus locus = value(columns, at.locus(), row) instanceof Locus given ? given : null;
+    boolean repeatsPlace;
     if (field(columns, at.chrom(), row, locus, Locus::chrom) instanceof String chrom
         && field(columns, at.start(), row, locus, Locus::start) instanceof Long start
         && field(columns, at.end(), row, locus, Locus::end) instanceof Long end) {
       writePlace(chrom, start, end);
+      repeatsPlace =
+          value(columns, at.ownLocus(), row) instanceof Locus own
+              && own.chrom().equals(chrom)
+              && own.start() == start
+              && own.end() == end;
     } else {
       throw new SeqshardException(
           ErrorCode.BAD_QUERY, "BED cannot hold a row whose position is NULL. Filter those out.");
     }
     String name =
-        at.name().stream().map(i -> CellText.of(columns.get(i).get(row))).collect(joining("|"));
+        at.name().stream()
+            .filter(i -> i != at.ownLocus() || !repeatsPlace)
+            .map(i -> CellText.of(columns.get(i).get(row)))
+            .collect(joining("|"));
     out.add(name.isBlank() ? "." : Dialect.TSV.escape(name));
     out.add(TAB);
     out.add(value(columns, at.score(), row) instanceof Number score ? scoreText(score) : "0");

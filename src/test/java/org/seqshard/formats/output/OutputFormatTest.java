@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.seqshard.common.Locus;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.Strand;
@@ -281,6 +283,23 @@ class OutputFormatTest {
 
     assertEquals("c\t2\t11\tS|n\t1000\t.\n", text(OutputFormat.BED, headings, flanked));
     assertThrows(SeqshardException.class, () -> text(OutputFormat.BED, headings, negative));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"locus, 2, S", "locus, 9, c:10-11|S", "gene, 2, c:3-11|S", "gene, 9, c:10-11|S"})
+  void bedNamesARowByALocusThatIsNotItsPosition(String title, long start, String name)
+      throws IOException {
+    var headings =
+        List.of(
+            new Heading("chrom", ColumnType.TEXT),
+            new Heading("chrom_start", ColumnType.INTEGER),
+            new Heading("chrom_end", ColumnType.INTEGER),
+            new Heading(title, ColumnType.LOCUS),
+            new Heading("sample", ColumnType.TEXT));
+    Column locus = boxed(new Locus("s", "c", start, 11, Strand.NONE));
+    var row = new RowBatch(1, List.of(coded("c"), boxed(2L), boxed(11L), locus, coded("S")));
+
+    assertEquals("c\t2\t11\t" + name + "\t0\t.\n", text(OutputFormat.BED, headings, row));
   }
 
   @Test
