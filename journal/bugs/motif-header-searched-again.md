@@ -12,4 +12,6 @@ An independent model-run tester of the fixes found it. Under `ID,TAG` or `name,m
 
 **Cost.** `mutant,ATG` needs a header now.
 
-**Left.** A title that we do not know, beside a word in capitals such as `TAG`, cannot be told from a name and a stop codon.
+**A later lead.** `ids,TAG`, `SampleID,TAG` and `well,TAG` were still searched. Titles now count in the plural too, and `TAG` is refused like `BC` above motifs that are all over twice as long, whatever its name.
+
+**Left.** Above shorter motifs, `TAG` beside a title that we do not know is a named stop codon.

@@ -19,9 +19,11 @@ final class BedHeader {
   private static final Pattern UNNAMED =
       Pattern.compile("(?i)(?:[vxc]|col|column|field|var|unnamed:)[ _.]?\\d{1,2}");
 
-  /** Columns of MACS, GenomicRanges, MAF and ANNOVAR tables, which all count from 1. */
+  /** Columns of MACS, GenomicRanges, MAF, ANNOVAR, GATK and BioMart, which all count from 1. */
   private static final Pattern ONE_BASED =
-      Pattern.compile("abs_summit|seqnames|start_position|ref alt|.*(?:1|one).?based.*");
+      Pattern.compile(
+          "abs_summit|seqnames|start_position|ref alt|.*(?:1|one).?based.*|num_points_copy_ratio"
+              + "|chromosome.scaffold.name|chromosome_name|exon_chrom_start|.*start\\W\\Wbp\\W");
 
   private static final Pattern GRAPH = Pattern.compile("(?i)bed.?graph|\\bbdg\\b");
   private static final Pattern VALUE = Pattern.compile(".*(value|cov|depth|signal|count).*");

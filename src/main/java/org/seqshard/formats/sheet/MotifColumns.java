@@ -30,7 +30,8 @@ record MotifColumns(int letters, int name) {
 
   private static final Predicate<String> OF_GENES =
       named("(.*[ _.-])?(gene|symbol|factor|tf|protein)([ _.-]?(name|symbol|id))?");
-  private static final Predicate<String> OF_LABELS = named("(.*[ _.-])?(name|id|label|sample)");
+  private static final Predicate<String> OF_LABELS =
+      named("(.*[ _.-]|sample)?(name|id|label|sample)s?");
   private static final int LONGEST_GENE_OF_LETTERS = 8;
   private static final int LONGEST_WORD = 12;
 

@@ -158,7 +158,8 @@ public final class MotifFile {
     String first = motifs.getFirst().letters();
     List<String> later = motifs.stream().skip(1).map(Entry::letters).toList();
     boolean abbreviation =
-        first.length() <= LONGEST_ABBREVIATION && !PLAIN.matcher(first).matches();
+        first.equals("TAG")
+            || (first.length() <= LONGEST_ABBREVIATION && !PLAIN.matcher(first).matches());
     boolean titled =
         MotifColumns.namesNames(motifs.getFirst().name())
             || (WORD.matcher(first).matches() && later.stream().allMatch(MotifFile::isInCapitals));

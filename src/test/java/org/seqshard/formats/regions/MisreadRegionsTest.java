@@ -167,6 +167,17 @@ class MisreadRegionsTest {
         arguments("a", "c|start|end|name|score|strand\nchr1|1|2|a|0|W", "a:2: strand"),
         arguments("a", "chr|start|end|id|gene|kind|strand\nchr1|1|2|a|b|c|+", "in column 7"),
         arguments("a", "seqnames|start|end\n# chrom start end\nchr1|1|2", "counts from 1"),
+        arguments(
+            "a", "Chromosome/scaffold name|Gene start (bp)|Gene end (bp)\n1|1|2", "counts from 1"),
+        arguments("a", "Chromosome/scaffold name|TSS start|TSS end\n1|1|2", "counts from 1"),
+        arguments(
+            "a",
+            "\"Chromosome Name\"|\"Exon Chr Start (bp)\"|\"Exon Chr End (bp)\"\n1|1|2",
+            "counts from 1"),
+        arguments(
+            "a", "Chromosome.scaffold.name|Gene.start..bp.|Gene.end..bp.\n1|1|2", "counts from 1"),
+        arguments("a", "chromosome_name|exon_chrom_start|exon_chrom_end\n1|1|2", "counts from 1"),
+        arguments("a", "CONTIG|START|END|NUM_POINTS_COPY_RATIO|MEAN\n1|1|2|3|0.5", "counts from 1"),
         arguments("a", "chr|pos|depth\nchr1|100|250", "a:1: start \"pos\""),
         arguments("a.vcf.kept", "chr1|100|5001|A|C|50|PASS|DP=9", "format=bed or format=vcf"),
         arguments("a.vcf", "chr1|1|.|A|DEL|.|.|END=9", "ALT \"DEL\" is neither"),
