@@ -1,6 +1,8 @@
 // Runs the real program, as a user would, in a folder that is removed after the tests.
 
 import { execFile, spawnSync } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
 import { rmSync } from "node:fs";
 import { mkdtemp, readFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
@@ -36,6 +38,13 @@ export async function succeed(program, args, env) {
 
 export const launcher = join(root, "seqshard");
 export const seqshard = (...args) => succeed(launcher, args);
+
+/** Tells other tests that the port is spoken for, as Ports.java does. False if one has said so. */
+export const claim = (port) =>
+  once(createSocket("udp4").bind(port, "127.0.0.1").unref(), "listening").then(
+    () => true,
+    () => false,
+  );
 
 /** What the demo prints if all went well. */
 export const CENSUS = /^sample\thits\n\S+\t\d+$/m;

@@ -1,19 +1,16 @@
 // The commands that manage node processes, and what a script can rely on.
 
 import assert from "node:assert/strict";
-import { createSocket } from "node:dgram";
 import { cp, mkdir, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { demo, launcher, run, scratch, seqshard, succeed } from "./cluster.js";
+import { claim, demo, launcher, run, scratch, seqshard, succeed } from "./cluster.js";
 
 const { dir, url, token } = await demo();
 // Nodes stop and join below. Meanwhile, these keep the ports from clusters of other tests.
 for (let offset = 0; offset < 12; offset++) {
-  createSocket("udp4")
-    .bind(Number(new URL(url).port) + offset, "127.0.0.1")
-    .unref();
+  await claim(Number(new URL(url).port) + offset);
 }
 const node = (index) => join(dir, `node-${index}`);
 const pid = async (index) => Number(await readFile(`${node(index)}.pid`, "utf8"));

@@ -12,20 +12,27 @@ import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { link, shownAsTsv, signIn } from "./browser.js";
-import { launcher, scratch, succeed } from "./cluster.js";
+import { claim, launcher, scratch, succeed } from "./cluster.js";
 
 const HOST = "127.0.0.1";
 
-async function listen(server) {
-  await once(server.listen(0, HOST), "listening");
+async function listen(server, port = 0) {
+  await once(server.listen(port, HOST), "listening");
   return server.address().port;
 }
 
-const placeholders = [createServer(), createServer()];
-const [port, peerPort] = await Promise.all(placeholders.map(listen));
-// Builds a checkout before the ports are given up.
-await succeed(launcher, ["--version"]);
-await Promise.all(placeholders.map((server) => once(server.close(), "close")));
+/** Below the ports that the system gives out, which another test could get before the node starts. */
+async function freePort() {
+  for (let port = 19_000; ; port++) {
+    const probe = createServer();
+    if ((await claim(port)) && (await listen(probe, port).catch(() => false))) {
+      await once(probe.close(), "close");
+      return port;
+    }
+  }
+}
+
+const [port, peerPort] = [await freePort(), await freePort()];
 
 const dir = join(scratch, "node");
 const url = `https://${HOST}:${port}`;

@@ -207,7 +207,8 @@ test("an answer is shown though its plot and its age cannot be had", async () =>
 
 test("a motif that is too long is refused, and not cut", async () => {
   const page = await open();
-  await page.getByLabel("Motif").focus();
+  // Unlike focus, a click waits until signing in has shown the form.
+  await page.getByLabel("Motif").click();
   await page.keyboard.insertText("ACGT".repeat(300));
   await page.getByRole("button", { name: "Count hits" }).click();
 
