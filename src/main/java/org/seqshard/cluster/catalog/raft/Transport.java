@@ -17,6 +17,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -29,6 +30,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.seqshard.cluster.net.Peers;
 import org.seqshard.cluster.net.Timing;
@@ -73,8 +75,7 @@ final class Transport implements RaftServerRpc, ServerFactory {
           case REQUEST_VOTE ->
               server.requestVote(RequestVoteRequestProto.parseFrom(view(call.getRequestVote())));
           case APPEND_ENTRIES ->
-              server.appendEntries(
-                  AppendEntriesRequestProto.parseFrom(view(call.getAppendEntries())));
+              append(AppendEntriesRequestProto.parseFrom(view(call.getAppendEntries())), server);
           case INSTALL_SNAPSHOT ->
               server.installSnapshot(
                   InstallSnapshotRequestProto.parseFrom(view(call.getInstallSnapshot())));
@@ -83,6 +84,21 @@ final class Transport implements RaftServerRpc, ServerFactory {
                   StartLeaderElectionRequestProto.parseFrom(view(call.getStartElection())));
           case REQUEST_NOT_SET -> throw new IOException("Unknown Raft call.");
         });
+  }
+
+  /**
+   * Ratis 3.3 notes the members that new entries name, and forgets them again if those entries
+   * replace a deposed leader's. At a second delivery there is nothing to replace. The first commits
+   * nothing, or the second would be turned away.
+   */
+  private static AppendEntriesReplyProto append(
+      AppendEntriesRequestProto request, RaftServer server) throws IOException {
+    if (request.getEntriesList().stream().anyMatch(LogEntryProto::hasConfigurationEntry)) {
+      var _ =
+          server.appendEntries(
+              request.toBuilder().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
+    }
+    return server.appendEntries(request);
   }
 
   @Override
