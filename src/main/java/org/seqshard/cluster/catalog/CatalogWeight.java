@@ -2,11 +2,10 @@ package org.seqshard.cluster.catalog;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.seqshard.common.WorkMemory;
+import org.seqshard.common.api.ChangeRules;
 import org.seqshard.wire.SampleRecord;
 
 /**
@@ -42,13 +41,6 @@ public final class CatalogWeight {
     return RECORD_BYTES
         + (long) ATTRIBUTE_BYTES * record.getAttributesCount()
         + (long) TRACK_BYTES * record.getTracksCount()
-        + Stream.of(
-                record.getTagsList(),
-                record.getAttributesMap().keySet(),
-                record.getAttributesMap().values(),
-                record.getTracksMap().keySet())
-            .flatMap(Collection::stream)
-            .mapToLong(WorkMemory::bytesOf)
-            .sum();
+        + ChangeRules.description(record).mapToLong(WorkMemory::bytesOf).sum();
   }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.SampleRecord;
@@ -30,6 +31,28 @@ final class Room {
 
   /** Of pins, of users and of revoked users. Together they then take some 35 MB. */
   static final int MOST_NAMES = 100_000;
+
+  private record Bound(ToLongFunction<CatalogState> amount, long most, String refusal) {}
+
+  private static final List<Bound> BOUNDS =
+      List.of(
+          new Bound(
+              state -> attributes(newest(state)),
+              MOST_NEWEST_ATTRIBUTES,
+              "The samples would have more than the %,d attributes of one version. Leave out some of the sheet's columns."
+                  .formatted(MOST_NEWEST_ATTRIBUTES)),
+          new Bound(
+              state -> attributes(state.samples()),
+              MOST_ATTRIBUTES,
+              ("The samples, in the newest and the pinned versions, would have more than the catalog's"
+                      + " %,d attributes. Unpin a version, or leave out some of the sheet's columns.")
+                  .formatted(MOST_ATTRIBUTES)),
+          new Bound(
+              state -> bytes(state.samples()),
+              MOST_BYTES,
+              ("The samples' descriptions, in the newest and the pinned versions, would take more than"
+                      + " the catalog's %d MiB. Unpin a version, or remove or shorten what no pin shows.")
+                  .formatted(MOST_BYTES >> 20)));
 
   private Room() {}
 
@@ -58,25 +81,11 @@ final class Room {
     if (after.samples().stream().noneMatch(r -> r.getFromVersion() > before.version())) {
       return;
     }
-    if (attributes(newest(after)) > Math.max(MOST_NEWEST_ATTRIBUTES, attributes(newest(before)))) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          "The samples would have more than the %,d attributes of one version. Leave out some of the sheet's columns."
-              .formatted(MOST_NEWEST_ATTRIBUTES));
-    }
-    if (attributes(after.samples()) > Math.max(MOST_ATTRIBUTES, attributes(before.samples()))) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          ("The samples, in the newest and the pinned versions, would have more than the catalog's"
-                  + " %,d attributes. Unpin a version, or leave out some of the sheet's columns.")
-              .formatted(MOST_ATTRIBUTES));
-    }
-    if (bytes(after.samples()) > Math.max(MOST_BYTES, bytes(before.samples()))) {
-      throw new SeqshardException(
-          ErrorCode.TOO_LARGE,
-          ("The samples' descriptions, in the newest and the pinned versions, would take more than"
-                  + " the catalog's %d MiB. Unpin a version, or remove or shorten what no pin shows.")
-              .formatted(MOST_BYTES >> 20));
+    for (Bound bound : BOUNDS) {
+      long amount = bound.amount().applyAsLong(after);
+      if (amount > bound.most() && amount > bound.amount().applyAsLong(before)) {
+        throw new SeqshardException(ErrorCode.TOO_LARGE, bound.refusal());
+      }
     }
   }
 

@@ -85,14 +85,17 @@ public final class ChangeRules {
   }
 
   private static long descriptionChars(SampleRecord record) {
+    return description(record).mapToLong(String::length).sum();
+  }
+
+  /** The texts that describe the sample. */
+  public static Stream<String> description(SampleRecord record) {
     return Stream.of(
             record.getTagsList(),
             record.getAttributesMap().keySet(),
             record.getAttributesMap().values(),
             record.getTracksMap().keySet())
-        .flatMap(Collection::stream)
-        .mapToLong(String::length)
-        .sum();
+        .flatMap(Collection::stream);
   }
 
   private static void limitDescription(long chars, String sample) {
