@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -13,8 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Says that a node has founded a cluster, and lists the other voters, one a line. A folder that was
- * emptied or rolled back cannot tell that. A token file outside it outlasts it, as the node's
- * options do, so the mark lies beside that file.
+ * emptied or rolled back cannot tell that. A file of its token or its secret outside it outlasts
+ * it, as the node's options do, so the mark lies beside that file.
  */
 final class FoundingMark {
   private static final Logger LOG = LoggerFactory.getLogger(FoundingMark.class);
@@ -23,9 +24,23 @@ final class FoundingMark {
   private final String node;
   private @Nullable List<String> written;
 
-  FoundingMark(Path tokenFile, String node) {
-    this.file = Path.of(tokenFile + ".founded-" + node.replace(':', '-')).toAbsolutePath();
+  FoundingMark(Path beside, String node) {
+    this.file = Path.of(beside + ".founded-" + node.replace(':', '-')).toAbsolutePath();
     this.node = node;
+  }
+
+  /** A secret is often kept where the node cannot write, and that must hold up no founding. */
+  static Optional<FoundingMark> of(
+      @Nullable Path tokenFile, @Nullable Path secretFile, String node) {
+    return tokenFile != null
+        ? Optional.of(new FoundingMark(tokenFile, node))
+        : Optional.ofNullable(secretFile)
+            .map(file -> new FoundingMark(file, node))
+            .filter(mark -> mark.exists() || mark.isWritable());
+  }
+
+  private boolean isWritable() {
+    return Files.isWritable(file.resolveSibling("."));
   }
 
   boolean exists() {
@@ -34,7 +49,7 @@ final class FoundingMark {
 
   /** A mark that cannot be written may be missing for that reason. */
   boolean mayHaveFounded() {
-    return exists() || !Files.isWritable(file.resolveSibling("."));
+    return exists() || !isWritable();
   }
 
   /** The given seeds may be none, or the founder alone. */

@@ -113,8 +113,7 @@ final class NodeCommand implements Callable<Integer> {
     logThroughSlf4j();
     Addresses addresses = addresses();
     Optional<FoundingMark> mark =
-        Optional.ofNullable(tokenFile)
-            .map(file -> new FoundingMark(file, addresses.name()))
+        FoundingMark.of(tokenFile, secretFile, addresses.name())
             .filter(found -> create || found.exists());
     NodeSetup setup = setup(addresses, mark);
     Node node = Node.start(setup);
@@ -174,7 +173,7 @@ final class NodeCommand implements Callable<Integer> {
     if (others.stream().anyMatch(NodeCommand::listens)) {
       throw bad(
           advice
-              + "A node of one is running. To found a new one, leave out --join, and delete any mark beside --token-file.");
+              + "A node of one is running. To found a new one, leave out --join, and delete any mark beside --token-file or --secret-file.");
     }
   }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Disk;
 import org.seqshard.common.ErrorCode;
@@ -64,9 +65,9 @@ class NodeCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void founderWithoutSeedsWaitsForTheVotersOfItsMark(boolean emptied, @TempDir Path folder)
-      throws IOException {
+  @CsvSource({"true, token", "false, token", "false, secret"})
+  void founderWithoutSeedsWaitsForTheVotersOfItsMark(
+      boolean emptied, String marked, @TempDir Path folder) throws IOException {
     int port = Ports.freeBlock(4);
     Path dir = folder.resolve("founder");
     Path copy = Files.createDirectory(folder.resolve("copy"));
@@ -76,7 +77,7 @@ class NodeCommandTest {
       "--copies=1",
       "--dir=" + dir,
       "--port=" + port,
-      "--token-file=" + folder.resolve("token"),
+      marked.equals("token") ? "--token-file=" + folder.resolve("token") : "--host=127.0.0.1",
       // As when all nodes share one list.
       emptied ? "--zone=" : "--join=127.0.0.1:" + (port + 1),
       secret
@@ -94,7 +95,7 @@ class NodeCommandTest {
     }
     firstLine(start(folder, founder), SERVES);
     firstLine(start(folder, other), SERVES);
-    File mark = folder.resolve("token.founded-127.0.0.1-" + (port + 1)).toFile();
+    File mark = folder.resolve(marked + ".founded-127.0.0.1-" + (port + 1)).toFile();
     var _ = Patience.await(Duration.ofSeconds(60), () -> mark.length() > 0);
     killAll();
     Disk.delete(dir);

@@ -221,7 +221,7 @@ final class Discovery implements Witnesses {
       LOG.warn(
           "This node may have founded a cluster before, so it founds none until {} say that they"
               + " have none. Start them. If they are gone for good, leave out --join, and delete the"
-              + " mark beside --token-file.",
+              + " mark beside --token-file or --secret-file.",
           silent);
     }
     return false;
