@@ -1,11 +1,15 @@
 # A version's number is used again after two voters lose their logs but keep their identities
 
-**State:** open
+**State:** fixed
 
-**Test:** none yet
+**Test:** `OwnPastTest.versionThatOnlyDeletedLogsHadIsNotMadeAgain`, `recoveryLeavesOutNumbersUnlessAMajorityHasItsLogs`
 
 An independent model-run tester who kept a record under faults found it, and repeated it. One of three voters was down while the others acknowledged three versions. Those two were killed, and their `catalog/seats` and `catalog/state` deleted. After a start of all, the version had gone back, and the next changes got the lost numbers. With all of `catalog/` deleted the version leaps as it should, and with `state` kept nothing is lost. The nodes did log a possible loss, and set their files aside.
 
-**Likely cause.** `Regrouping.hasAllItVotedOn` takes a voter that has its listed identity and no log for one that [was not yet admitted](kb6-recover-and-leftover-create.md), and so sees no need to leap.
+**Cause.** `Regrouping.hasAllItVotedOn` took a voter that has its listed identity and no log for one that [was not yet admitted](kb6-recover-and-leftover-create.md), and so saw no need to leap. We had added that exception to spare a needless leap, and its test modelled the newcomer by deleting a voter's log. So the test itself showed that the two cannot be told apart, and we read it the other way.
 
-No fix was tried. A voter that has also lost its saved state cannot be such a newcomer, which may tell the two apart.
+**Fix.** The exception is gone: only a voter with a whole log counts. That case of the older test now expects a leap. Both tests failed before. The tester's script was lost with its machine, so the first test repeats its steps on real nodes in one process.
+
+**Not chosen.** Our first idea was to keep the exception for a voter that still has its saved state. But that file lags behind the log by up to a second, so the newest versions could still be lost without a leap. A mark of "never admitted" would be exact, at the price of one more file to keep true.
+
+**Cost.** `--recover` with two of three voters leaps if one of them has just come back empty and has not caught up. A node no longer reports itself ready in that time.

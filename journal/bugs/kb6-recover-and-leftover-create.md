@@ -12,7 +12,7 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 **Fix of `--recover`.** Unless the voters that still have their folders meet every majority, the samples go on as a new version, 1,000,000 higher. Retention counts versions and not numbers, so the leap ends none. The existing test of a recovery from one voter of three now expects the leap.
 
-**A try that failed.** At first only voters with a log counted. The fault harness then broke `ONE_VERSION_A_CHANGE` (seed 7, three nodes): it recovered with two of three voters, one of which had been wiped and had joined again seconds before. That one most likely had no log yet. A voter whose folder is the one that the catalog lists now counts too. A [damaged log](recover-with-damaged-log-reuses-version.md) does not.
+**A try that failed.** At first only voters with a log counted. The fault harness then broke `ONE_VERSION_A_CHANGE` (seed 7, three nodes): it recovered with two of three voters, one of which had been wiped and had joined again seconds before. That one most likely had no log yet. We then counted a voter whose folder is the one that the catalog lists, and had to [take that back](deleted-logs-reuse-a-version.md). A [damaged log](recover-with-damaged-log-reuses-version.md) does not count either.
 
 **Script.** It exited with 1 before, with 0 of 3 checks held, and with 0 after.
 
@@ -24,4 +24,4 @@ The manual admitted both. An independent model-run tester of the operator's tool
 
 An independent model-run tester checked these arguments. They hold for lost versions and partitions.
 
-A second tester found the edited tests slightly looser, since they set no upper bound on a leap. It also holds that the new start of the leap's growth every 100 days could be avoided, by counting from the cluster's founding. That was not built.
+A second tester found the edited tests slightly looser, since they set no upper bound on a leap. They now require its exact length. It also held that the new start of the growth every 100 days could be avoided, and was right. A leap now grows by the seconds since the last leap that the catalog knows, or else since 2026. All leaps together then count each second once, which fits 31 bits for over 60 years and needs no date of founding. A wrong date takes at most half of the numbers that are left. Two cases of `RecoveryTest` failed before.

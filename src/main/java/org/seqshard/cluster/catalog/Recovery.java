@@ -1,6 +1,7 @@
 package org.seqshard.cluster.catalog;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,11 +18,10 @@ public final class Recovery {
   private static final long VERSION_LEAP = 1_000_000;
 
   /**
-   * The leap grows by one each second, so a later recovery, which cannot know of an earlier one,
-   * passes the numbers given out since. It starts anew after this time: files have 31 bits for
-   * them.
+   * A leap grows by one for each second since the last that is known, or else since this date. So a
+   * later recovery, which cannot know of an earlier one, passes the numbers given out since.
    */
-  private static final Duration GROWS_FOR = Duration.ofDays(100);
+  private static final Instant GROWS_FROM = Instant.parse("2026-01-01T00:00:00Z");
 
   private Recovery() {}
 
@@ -57,7 +57,13 @@ public final class Recovery {
    * given out.
    */
   public static CatalogHead pastLostVersions(CatalogHead head, long millis) {
-    long length = VERSION_LEAP + Duration.ofMillis(millis % GROWS_FOR.toMillis()).toSeconds();
+    long since =
+        head.getLeapsList().stream()
+            .mapToLong(VersionRecord::getCommittedMillis)
+            .reduce(GROWS_FROM.toEpochMilli(), Math::max);
+    // Files have 31 bits for a version, and the date may be wrong.
+    long room = Math.max(0, Integer.MAX_VALUE - head.getVersion()) / 2;
+    long length = VERSION_LEAP + Math.clamp(Duration.ofMillis(millis - since).toSeconds(), 0, room);
     var leap =
         VersionRecord.newBuilder()
             .setVersion(head.getVersion() + length)

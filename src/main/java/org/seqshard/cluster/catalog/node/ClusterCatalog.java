@@ -109,7 +109,7 @@ public final class ClusterCatalog implements Catalog, AutoCloseable {
     watch = new Watch(self(), history, follower, peers);
     submitter = new Submitter(name, history, follower, watch, peers, () -> closed);
     joiner = new Joiner(record, history, submitter, hasFile);
-    voter = new Voter(record, folder.seats(), peers, shelf, history);
+    voter = new Voter(name, folder.seats(), peers, shelf, history);
     regrouping = new Regrouping(name, voter, peers, discovery);
     rivalry = new Rivalry(name, gate, history, follower, voter, folder);
     purged = new PurgedRecords(this, voter, folder);

@@ -14,7 +14,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.cluster.catalog.images.Images;
@@ -27,7 +26,6 @@ import org.seqshard.wire.CatalogImage;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.LedgerImage;
 import org.seqshard.wire.NewGroup;
-import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Remains;
 import org.seqshard.wire.SeatRecord;
 import org.seqshard.wire.Standing;
@@ -235,22 +233,19 @@ public final class Regrouping {
       return false;
     }
     List<String> voters = voters(best);
-    Map<String, NodeRecord> listed =
-        Maps.uniqueIndex(best.getCatalog().getNodesList(), NodeRecord::getName);
     long sound =
         frozen.entrySet().stream()
             .filter(
                 node ->
                     voters.contains(node.getKey()) || testimony.voters().contains(node.getKey()))
-            .filter(node -> hasAllItVotedOn(node.getValue(), listed.get(node.getKey())))
+            .filter(node -> hasAllItVotedOn(node.getValue()))
             .count();
     return voters.size() - sound > voters.size() / 2 || !testimony.awaited().isEmpty();
   }
 
-  /** A voter that has kept its folder and has no log was not yet admitted. */
-  private static boolean hasAllItVotedOn(Remains voter, @Nullable NodeRecord listed) {
-    return !voter.getLacksLog()
-        && (voter.hasLedger() || (listed != null && listed.getFolder() == voter.getFolder()));
+  /** One without a log may have yet to be admitted, but looks like one whose log was deleted. */
+  private static boolean hasAllItVotedOn(Remains voter) {
+    return voter.hasLedger() && !voter.getLacksLog();
   }
 
   /** Neither a log that may yet be read nor any running node has more. */

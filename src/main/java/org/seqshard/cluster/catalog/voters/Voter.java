@@ -17,7 +17,6 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.GroupRequest;
 import org.seqshard.wire.NewGroup;
-import org.seqshard.wire.NodeRecord;
 import org.seqshard.wire.Remains;
 import org.seqshard.wire.SeatRecord;
 import org.seqshard.wire.Standing;
@@ -46,7 +45,6 @@ public final class Voter implements AutoCloseable {
   private static final Duration FAILURE_LASTS = Duration.ofSeconds(15);
 
   private final String name;
-  private final long identity;
   private final SeatFolders folders;
   private final Peers peers;
   private final ImageShelf shelf;
@@ -60,9 +58,8 @@ public final class Voter implements AutoCloseable {
   private volatile boolean hasBeenSeated;
   private boolean closed;
 
-  public Voter(NodeRecord self, Path folder, Peers peers, ImageShelf shelf, Committed committed) {
-    this.name = self.getName();
-    this.identity = self.getFolder();
+  public Voter(String name, Path folder, Peers peers, ImageShelf shelf, Committed committed) {
+    this.name = name;
     this.folders = new SeatFolders(folder);
     this.peers = peers;
     this.shelf = shelf;
@@ -138,7 +135,7 @@ public final class Voter implements AutoCloseable {
     neededNanos = System.nanoTime();
     promisedGeneration = group.getGeneration();
     promisedSeat = Seat.draw(name);
-    var remains = folders.best().toBuilder().setSeat(promisedSeat).setFolder(identity);
+    var remains = folders.best().toBuilder().setSeat(promisedSeat);
     if (remains.hasLedger()) {
       remains.getLedgerBuilder().setCatalog(shelf.abridge(remains.getLedger().getCatalog()));
     }

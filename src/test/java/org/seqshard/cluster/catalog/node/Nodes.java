@@ -1,7 +1,6 @@
 package org.seqshard.cluster.catalog.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
 import com.google.common.collect.Iterables;
@@ -325,7 +324,9 @@ final class Nodes implements AutoCloseable {
     await(() -> canRead(readers[0]));
     VersionRecord leap = Iterables.getOnlyElement(at(readers[0]).current().head().getLeapsList());
     assertEquals(from, leap.getVersion() - leap.getSkipped() - 1);
-    assertTrue(leap.getVersion() >= from + 1_000_000);
+    var made = Instant.ofEpochMilli(leap.getCommittedMillis());
+    long seconds = Duration.between(Instant.parse("2026-01-01T00:00:00Z"), made).toSeconds();
+    assertEquals(from + 1_000_000 + Math.max(0, seconds), leap.getVersion());
     assertAllRead(leap.getVersion() + changes, readers);
   }
 

@@ -323,10 +323,9 @@ class OwnPastTest {
     }
   }
 
-  /** The second voter is as one that was never admitted, or has lost its whole folder. */
   @ParameterizedTest
-  @CsvSource({"nothing, false", "seats, false", "., true"})
-  void recoveryLeavesOutNumbersUnlessAMajorityHasItsFolders(String lost, boolean leaps)
+  @CsvSource({"nothing, false", "seats, true", "., true"})
+  void recoveryLeavesOutNumbersUnlessAMajorityHasItsLogs(String lost, boolean leaps)
       throws IOException {
     try (var nodes = new Nodes(root, 3)) {
       nodes.commit(0);
@@ -372,6 +371,23 @@ class OwnPastTest {
       nodes.markFounding();
       IntStream.of(0, 1).forEach(node -> nodes.launch(node, false).isDone());
       nodes.launch(2, recover).join();
+      nodes.assertAllReadPastALeap(1, 0, nodes.all());
+    }
+  }
+
+  @Test
+  void versionThatOnlyDeletedLogsHadIsNotMadeAgain() throws IOException {
+    try (var nodes = new Nodes(root, 3)) {
+      nodes.commit(2);
+      nodes.kill(2);
+      nodes.commit(0);
+      nodes.kill(0, 1);
+      for (int node = 0; node < 2; node++) {
+        Disk.delete(nodes.folder(node).resolve("seats"));
+        Disk.delete(nodes.folder(node).resolve("state"));
+      }
+      nodes.markFounding();
+      nodes.start(nodes.all());
       nodes.assertAllReadPastALeap(1, 0, nodes.all());
     }
   }
