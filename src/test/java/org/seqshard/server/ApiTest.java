@@ -253,8 +253,10 @@ class ApiTest {
     Call grant = Call.post("/v1/users").with("name", "dan");
     long seen = client.versions().index();
     client.grant("dan", false, false, Tokens.generate());
-    client.administer(Call.delete("/v1/drain").with("node", node), Object.class);
     client.administer(Call.post("/v1/versions/keep").with("count", 50), Object.class);
+    // Before the node changes, whose drawn port may give it this user's slot.
+    client.send(Call.post("/v1/users").with("name", "other").with("since_index", seen)).close();
+    client.administer(Call.delete("/v1/drain").with("node", node), Object.class);
 
     for (Call late :
         List.of(
@@ -268,7 +270,6 @@ class ApiTest {
       var refusal = refusal(client, late.with("since_index", seen));
       assertEquals(LateChanges.REFUSAL, refusal.getMessage(), late.target());
     }
-    client.send(Call.post("/v1/users").with("name", "other").with("since_index", seen)).close();
   }
 
   @Test
