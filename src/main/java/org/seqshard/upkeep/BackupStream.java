@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import org.seqshard.cluster.catalog.SharedRecords;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.index.store.FileStore;
@@ -26,7 +27,8 @@ final class BackupStream {
   static BackupManifest readManifest(InputStream in) throws IOException {
     try {
       var manifest =
-          BackupManifest.parseDelimitedFrom(ByteStreams.limit(in, LARGEST_MANIFEST_BYTES));
+          SharedRecords.parser(BackupManifest.getDefaultInstance())
+              .parseDelimitedFrom(ByteStreams.limit(in, LARGEST_MANIFEST_BYTES));
       if (manifest != null && manifest.getVersion() > 0 && manifest.hasSettings()) {
         return manifest;
       }

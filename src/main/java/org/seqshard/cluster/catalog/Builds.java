@@ -162,7 +162,7 @@ final class Builds {
   }
 
   private static void revise(
-      Draft draft, List<Integer> ended, List<SampleRecord> started, long millis) {
+      Draft draft, List<Integer> ended, Iterable<SampleRecord> started, long millis) {
     if (draft.follows(Rules.FORMAT_3)) {
       int uncounted = Losses.uncounted(draft.head, draft.samples.records());
       draft
@@ -191,7 +191,7 @@ final class Builds {
 
   private static SampleRecord shifted(SampleRecord record, long versions) {
     long until = record.getUntilVersion();
-    return record.toBuilder()
+    return SharedRecords.toBuilder(record)
         .setFromVersion(record.getFromVersion() + versions)
         .setUntilVersion(until == 0 ? 0 : until + versions)
         .build();
@@ -267,16 +267,19 @@ final class Builds {
   }
 
   private static List<SampleRecord> changeRecords(
-      List<SampleRecord> before, List<Integer> ended, List<SampleRecord> started, long version) {
+      List<SampleRecord> before,
+      List<Integer> ended,
+      Iterable<SampleRecord> started,
+      long version) {
     Set<Integer> ending = new HashSet<>(ended);
     started.forEach(record -> ending.add(record.getId()));
-    List<SampleRecord> after = new ArrayList<>(before.size() + started.size());
+    List<SampleRecord> after = new ArrayList<>();
     for (SampleRecord record : before) {
       boolean ends = record.getUntilVersion() == 0 && ending.contains(record.getId());
       after.add(ends ? record.toBuilder().setUntilVersion(version).build() : record);
     }
     for (SampleRecord record : started) {
-      var next = record.toBuilder().setFromVersion(version).clearUntilVersion();
+      var next = SharedRecords.toBuilder(record).setFromVersion(version).clearUntilVersion();
       if (record.getAddedVersion() == 0) {
         next.setAddedVersion(version);
       }

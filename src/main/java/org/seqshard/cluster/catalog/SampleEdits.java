@@ -1,10 +1,12 @@
 package org.seqshard.cluster.catalog;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.seqshard.wire.SampleEdit;
 import org.seqshard.wire.SampleRecord;
 
@@ -29,23 +31,29 @@ public final class SampleEdits {
     return Maps.filterEntries(edited, entry -> !entry.getValue().equals(old.get(entry.getKey())));
   }
 
-  /** The records that start, and after them those that the edits make. */
-  static List<SampleRecord> added(Draft draft, List<SampleRecord> started, List<SampleEdit> edits) {
+  /**
+   * The records that start, and after them those that the edits make, each made when it is read.
+   */
+  static Iterable<SampleRecord> added(
+      Draft draft, List<SampleRecord> started, List<SampleEdit> edits) {
     Map<Integer, SampleEdit> open = new HashMap<>(Maps.uniqueIndex(edits, SampleEdit::getSample));
-    List<SampleRecord> all = new ArrayList<>(started);
+    List<Supplier<SampleRecord>> edited = new ArrayList<>();
     for (SampleRecord old : draft.samples.records()) {
       SampleEdit edit = old.getUntilVersion() == 0 ? open.remove(old.getId()) : null;
       if (edit != null) {
-        all.add(
-            old.toBuilder()
-                .clearTags()
-                .addAllTags(edit.getRetags() ? edit.getTagsList() : old.getTagsList())
-                .putAllAttributes(edit.getAttributesMap())
-                .putAllTracks(edit.getTracksMap())
-                .build());
+        edited.add(() -> apply(edit, old));
       }
     }
     Draft.require(open.isEmpty(), "%d of the samples are gone.", open.size());
-    return all;
+    return Iterables.concat(started, Iterables.transform(edited, Supplier::get));
+  }
+
+  private static SampleRecord apply(SampleEdit edit, SampleRecord old) {
+    return old.toBuilder()
+        .clearTags()
+        .addAllTags(edit.getRetags() ? edit.getTagsList() : old.getTagsList())
+        .putAllAttributes(edit.getAttributesMap())
+        .putAllTracks(edit.getTracksMap())
+        .build();
   }
 }

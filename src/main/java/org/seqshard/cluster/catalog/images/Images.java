@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.seqshard.cluster.catalog.CatalogState;
+import org.seqshard.cluster.catalog.SharedRecords;
 import org.seqshard.cluster.net.Calls;
 import org.seqshard.cluster.net.Network;
 import org.seqshard.cluster.net.Timing;
@@ -38,7 +38,7 @@ public final class Images {
             page ->
                 image
                     .addAllRanges(page.getRangesList())
-                    .addAllSamples(CatalogState.shared(page.getSamplesList())),
+                    .addAllSamples(page.getSamplesList().stream().map(SharedRecords::of).toList()),
             Thread::startVirtualThread);
   }
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Ids;
+import org.seqshard.cluster.catalog.SharedRecords;
 import org.seqshard.cluster.catalog.raft.CheckedFile;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.Disk;
@@ -97,7 +98,9 @@ final class NodeFolder {
     Path file = folder.resolve("state");
     try {
       if (Files.exists(file)) {
-        return Optional.of(CatalogState.of(CheckedFile.read(file, CatalogImage.parser())));
+        return Optional.of(
+            CatalogState.of(
+                CheckedFile.read(file, SharedRecords.parser(CatalogImage.getDefaultInstance()))));
       }
     } catch (IOException e) {
       LOG.warn("Ignoring the last known catalog: {}", e.getMessage());

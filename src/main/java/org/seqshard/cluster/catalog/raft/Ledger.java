@@ -1,9 +1,12 @@
 package org.seqshard.cluster.catalog.raft;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Rules;
+import org.seqshard.cluster.catalog.SharedRecords;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.wire.Command;
@@ -35,6 +38,10 @@ final class Ledger {
     this.rules = rules;
     state = CatalogState.of(image.getCatalog());
     image.getReceiptsList().forEach(receipt -> receipts.put(receipt.getCommand(), receipt));
+  }
+
+  static LedgerImage read(Path snapshot) throws IOException {
+    return CheckedFile.read(snapshot, SharedRecords.parser(LedgerImage.getDefaultInstance()));
   }
 
   CatalogState state() {

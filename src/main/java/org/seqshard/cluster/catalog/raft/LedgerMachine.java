@@ -126,7 +126,7 @@ final class LedgerMachine extends BaseStateMachine {
     Disk.sync(path);
     Disk.sync(path.resolveSibling("."));
     Disk.sync(path.resolveSibling(".."));
-    ledger = new Ledger(CheckedFile.read(path, LedgerImage.parser()));
+    ledger = new Ledger(Ledger.read(path));
     setLastAppliedTermIndex(snapshot.getTermIndex());
     run();
   }

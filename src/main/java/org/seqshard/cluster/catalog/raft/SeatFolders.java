@@ -258,7 +258,7 @@ public final class SeatFolders {
     private boolean hasGap;
 
     Replay(Path snapshot) throws IOException {
-      LedgerImage image = CheckedFile.read(snapshot, LedgerImage.parser());
+      LedgerImage image = Ledger.read(snapshot);
       ledger = new Ledger(image, Rules.of(image.getCatalog()));
       last = end(snapshot);
     }
