@@ -35,6 +35,7 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgram;
 import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public final class Compiler {
   private static final int STATISTIC_BYTES = 512;
 
   /** Calcite has a class for each length of key up to this one. */
-  private static final int SHORT_KEY_COLUMNS = 6;
+  static final int SHORT_KEY_COLUMNS = 6;
 
   private Compiler() {}
 
@@ -75,7 +76,10 @@ public final class Compiler {
     plan =
         Rewriter.apply(
             new GuardFrames()
-                .everywhere(new LowerKeys().everywhere(new LowerTotals().everywhere(plan))),
+                .everywhere(
+                    new LowerLongKeys()
+                        .everywhere(
+                            new LowerKeys().everywhere(new LowerTotals().everywhere(plan)))),
             List.of(CoreRules.PROJECT_TO_LOGICAL_PROJECT_AND_WINDOW));
     return (EnumerableRel)
         implement(
@@ -154,8 +158,11 @@ public final class Compiler {
     List<RexNode> parts = new ArrayList<>(RelOptUtil.conjunctions(join.getCondition()));
     parts.replaceAll(
         part ->
-            (part instanceof RexCall key && key.getOperands().stream().anyMatch(Rels::isCollection))
-                ? rex.makeCall(SqlStdOperatorTable.IS_TRUE, part)
+            (part instanceof RexCall key
+                    && key.isA(SqlKind.BINARY_COMPARISON)
+                    && key.getOperands().stream().anyMatch(Rels::isCollection))
+                ? rex.makeCall(
+                    SqlStdOperatorTable.IS_TRUE, LowerStandardCalls.comparingAsSorted(rex, key))
                 : part);
     return Rels.withConditions(join, parts);
   }

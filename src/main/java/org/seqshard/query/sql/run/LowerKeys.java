@@ -97,7 +97,7 @@ final class LowerKeys implements Rewrite {
     return columns.indexOf(column);
   }
 
-  private static RexNode comparable(RexBuilder rex, RexNode key) {
+  static RexNode comparable(RexBuilder rex, RexNode key) {
     if (SqlTypeUtil.isNull(key.getType())) {
       return rex.makeLiteral(true);
     }

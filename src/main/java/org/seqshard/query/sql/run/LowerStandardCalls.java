@@ -99,6 +99,10 @@ final class LowerStandardCalls extends RexShuttle {
         && operands.stream().anyMatch(LowerStandardCalls::isReal)) {
       return call.clone(call.getType(), operands.stream().map(this::order).toList());
     }
+    if (call.isA(SqlKind.BINARY_COMPARISON)
+        && operands.stream().allMatch(operand -> SqlTypeUtil.isMap(operand.getType()))) {
+      return comparingAsSorted(rex, call);
+    }
     if (call.isA(Set.of(SqlKind.AND, SqlKind.OR))) {
       return RexUtil.flatten(rex, call);
     }
@@ -116,6 +120,13 @@ final class LowerStandardCalls extends RexShuttle {
     }
     RexNode ofText = ofText(call);
     return ofText != null ? ofText : ofNumbers(call);
+  }
+
+  /** Calcite compares two maps entry by entry, in the order in which their files had them. */
+  static RexNode comparingAsSorted(RexBuilder rex, RexCall comparison) {
+    return comparison.clone(
+        comparison.getType(),
+        comparison.getOperands().stream().map(value -> LowerKeys.comparable(rex, value)).toList());
   }
 
   /** Calcite leaves a NULL among loci without a type, and generated code holds that as text. */

@@ -59,6 +59,12 @@ final class LowerTotals implements Rewrite {
   /** Null where Calcite's own will do. A window's texts are charged for with its rows. */
   private static @Nullable Class<?> implementation(
       SqlAggFunction function, RelDataType type, boolean inWindow) {
+    if (SqlTypeUtil.isMap(type) && function.getKind() == SqlKind.MIN) {
+      return ExtremeMap.LeastMap.class;
+    }
+    if (SqlTypeUtil.isMap(type) && function.getKind() == SqlKind.MAX) {
+      return ExtremeMap.GreatestMap.class;
+    }
     boolean real = SqlTypeUtil.isApproximateNumeric(type);
     boolean keptText = Types.isText(type) && !inWindow;
     return switch (function.getKind()) {
