@@ -45,8 +45,7 @@ class PostgresAgreesTest {
           "subqueries make a plan of over", "(\\(SELECT .*){4}",
           "ROLLUP", "ROLLUP",
           "need a frame that holds", "first_value",
-          "name before each column", "\\(SELECT ",
-          "'sample' is ambiguous", "USING");
+          "name before each column", "\\(SELECT ");
 
   private final Random random = new Random(SEED);
   private final Reference reference =

@@ -137,6 +137,11 @@ class RefusalTest {
           SELECT 1 FROM samples a CROSS JOIN samples b JOIN regions USING (sample) => Several tables on one side
           SELECT * FROM ((SELECT sample FROM samples) UNION (SELECT  'a') LIMIT 2) t WHERE nope => column 82
           SELECT * FROM ((SELECT nope FROM samples) UNION (SELECT 'a') LIMIT 2) t => column 24
+          SELECT score ISNULL FROM regions => column 14: Write IS NULL
+          SELECT sample, (SELECT r.score) FROM regions r GROUP BY sample => r.score, which is no key of the outer GROUP BY
+          SELECT count(*) FROM regions WHERE chrom::int IS NOT NULL => which is not an INTEGER
+          SELECT count(CAST(chrom AS INTEGER)) FROM regions => which is not an INTEGER
+          SELECT (SELECT count(*) FROM matches m WHERE m.motif = g.motif AND pam = g.pam) FROM (VALUES ('ACGT', 'NGG')) g(motif, pam) => takes one pam
           SELECT * FROM ((SELECT sample FROM samples LIMIT 2) ORDER BY 1) t => SELECT * FROM
           SELECT (SELECT count(*) FROM regions g WHERE overlapping(a.locus, g.locus) AND overlapping(a.locus, b.locus)) FROM regions a, regions b WHERE a.sample = 'S1' AND b.sample = 'S2' => different samples
           SELECT (SELECT count(*) FROM samples WHERE overlapping(a.locus, b.locus)) FROM regions a JOIN regions c ON overlapping(a.locus, c.locus), regions b WHERE a.sample <> b.sample => different samples

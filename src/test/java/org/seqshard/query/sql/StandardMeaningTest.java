@@ -247,12 +247,65 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
-  @Test
-  @ExpectedToFail
-  void subQueryReadsAColumnOfItsOuterUsing() {
-    KnownAnswersTest.assertBothModesGive(
-        "SELECT count(*) FROM samples a JOIN samples b USING (sample) WHERE EXISTS (SELECT 1 FROM (VALUES 'A') v(x) WHERE x = sample)",
-        "1");
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT count(*) FROM samples a JOIN samples b USING (sample) WHERE EXISTS (SELECT 1 FROM (VALUES 'A') v(x) WHERE x = sample) => 1
+          SELECT sample, (SELECT count(*) FROM (VALUES 'A', 'C') a(x) WHERE x = sample) FROM samples a FULL JOIN (VALUES 'C') b(sample) USING (sample) => A 1; B 0; C 1
+          SELECT n FROM samples a RIGHT JOIN (VALUES 'C') b(sample) USING (sample), LATERAL (SELECT lower(sample) AS n) l => c
+          SELECT (SELECT x AS sample FROM (VALUES 'A', 'B') v(x) WHERE x >= sample GROUP BY sample ORDER BY sample DESC LIMIT 1) FROM samples a JOIN samples b USING (sample) => B; B
+          SELECT sample, (SELECT count(*) FROM samples z, (VALUES 'A') v(x) JOIN (VALUES 1) u(m) ON x = sample) FROM samples a JOIN samples b USING (sample) => A 2; B 0
+          SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 AND pam = 'AGG') FROM (VALUES 'AGG') g(pam) JOIN (VALUES 'AGG') h(pam) USING (pam) => 1
+          """)
+  void subQueryReadsAColumnOfItsOuterUsing(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 AND pam = right(sequence, 3)) FROM (VALUES 'GTG') g(pam) => 1
+          SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND pam = 3) FROM (VALUES 3, 4) g(pam) => 0; 1
+          SELECT count(*) FROM (VALUES ('ACGTA', 'GTG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND mismatches <= 1 AND pam = right(sequence, 3) => 1
+          """)
+  void whatCannotBeAPamTestsTheColumn(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample FROM samples t WHERE EXISTS (SELECT 1 FROM samples s CROSS JOIN UNNEST(tags) u(x) JOIN regions r ON r.sample = s.sample WHERE s.sample = t.sample AND x <> 'lung') => A
+          SELECT tags, attributes, count(*), max(tags) FROM samples GROUP BY tags, sample, bases, contigs, version, tracks, attributes => [lung, it's] {site=Oslo} 1 [lung, it's]; [lung] {} 1 [lung]
+          SELECT tags, grouping(tags), count(*) FROM samples WHERE sample = 'B' GROUP BY ROLLUP(sample, bases, contigs, tags) => [lung] 0 1; null 1 1; null 1 1; null 1 1; null 1 1
+          """)
+  void longKeyMayHoldAList(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample, rank() OVER (ORDER BY count(*) FILTER (WHERE score IN (-1, 2))) FROM regions GROUP BY sample => A 2; B 1
+          SELECT sum(sum(CASE WHEN score NOT IN (0.5, 2, chrom_start) THEN 1 ELSE 0 END)) OVER () FROM regions GROUP BY sample => 2; 2
+          SELECT position(',' || name IN ',g3,g1'), position(chrom_start::text IN '210') FROM regions WHERE sample = 'A' => 0 2; 1 0; 4 3
+          SELECT position(attributes['site'] IN 'in Oslo'), position(CASE WHEN bases IN (30, -1) THEN 'a' END || 'b' IN 'cab') FROM samples => 4 2; null null
+          SELECT sample FROM samples s ORDER BY (WITH w AS (SELECT s.bases AS n) SELECT max(n) FROM w) LIMIT 1 => B
+          """)
+  void formThatCalciteOverlooksIsAnswered(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
   @Test

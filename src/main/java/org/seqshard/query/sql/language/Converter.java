@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.language;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import java.util.ArrayList;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptTable;
@@ -77,6 +80,8 @@ final class Converter extends SqlToRelConverter {
               builder ->
                   builder.withSimplify(false).withBloat(-1).withPruneInputOfAggregate(false));
 
+  private static final Pattern NO_KEY = Pattern.compile("Identifier '(.*)' is not a group expr");
+
   private final List<RelNode> selects = new ArrayList<>();
   private final IdentityHashMap<SqlNode, Grouping> groupings = new IdentityHashMap<>();
   private final Map<CorrelationId, SqlNode> selectsOfOuterRows = new HashMap<>();
@@ -141,6 +146,22 @@ final class Converter extends SqlToRelConverter {
     }
     selects.add(converted);
     return converted;
+  }
+
+  /** Validation does not look at what a subquery reads of its outer query's groups. */
+  RelRoot convert(SqlNode query) {
+    try {
+      return convertQuery(query, false, true);
+    } catch (RuntimeException | AssertionError e) {
+      Matcher column = NO_KEY.matcher(String.valueOf(Throwables.getRootCause(e).getMessage()));
+      if (!column.matches()) {
+        throw e;
+      }
+      throw new Mistake(
+          query,
+          "A subquery reads %s, which is no key of the outer GROUP BY. Make it one, or put the groups in a WITH."
+              .formatted(column.group(1)));
+    }
   }
 
   /**
@@ -383,7 +404,7 @@ final class Converter extends SqlToRelConverter {
     return SqlTypeUtil.isBoolean(from) && SqlTypeUtil.isIntType(to);
   }
 
-  private static boolean canFail(RelDataType from, RelDataType to) {
+  static boolean canFail(RelDataType from, RelDataType to) {
     return Types.isText(from)
         ? SqlTypeUtil.isNumeric(to) || SqlTypeUtil.isBoolean(to)
         : SqlTypeUtil.isIntType(to)

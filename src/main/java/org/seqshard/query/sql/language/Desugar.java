@@ -24,6 +24,7 @@ import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -97,23 +98,16 @@ final class Desugar extends SqlShuttle {
   @Override
   public @Nullable SqlNode visit(SqlCall parsed) {
     SqlCall call = (SqlCall) Objects.requireNonNull(super.visit(parsed));
-    if (call instanceof SqlOrderBy order && order.query instanceof SqlOrderBy inner) {
-      // Calcite cannot put one directly on another.
-      SqlParserPos at = order.getParserPosition();
-      return new SqlSelect(
-          at,
-          null,
-          SqlNodeList.of(SqlIdentifier.star(at)),
-          inner,
-          null,
-          null,
-          null,
-          null,
-          null,
-          order.orderList,
-          order.offset,
-          order.fetch,
-          null);
+    if (call instanceof SqlOrderBy order) {
+      order.orderList.replaceAll(Desugar::withHiddenWiths);
+      if (order.query instanceof SqlOrderBy inner) {
+        // Calcite cannot put one directly on another.
+        SqlSelect select = selectAllFrom(inner, order.getParserPosition());
+        select.setOrderBy(order.orderList);
+        select.setOffset(order.offset);
+        select.setFetch(order.fetch);
+        return select;
+      }
     }
     if (!(call instanceof SqlBasicCall)) {
       return call;
@@ -184,6 +178,27 @@ final class Desugar extends SqlShuttle {
       throw new Mistake(call, operator.getAllowedSignatures());
     }
     return LocusCall.relatesLoci(operator) ? withStrands(operator, call) : call;
+  }
+
+  /** Calcite takes the name of a WITH in a key of ORDER BY for a column, but enters no SELECT. */
+  private static SqlNode withHiddenWiths(SqlNode key) {
+    return Objects.requireNonNull(
+        key.accept(
+            new SqlShuttle() {
+              @Override
+              public @Nullable SqlNode visit(SqlCall call) {
+                if ((call instanceof SqlOrderBy order ? order.query : call) instanceof SqlWith) {
+                  return selectAllFrom(call, call.getParserPosition());
+                }
+                return call.isA(SqlKind.QUERY) ? call : super.visit(call);
+              }
+            }));
+  }
+
+  private static SqlSelect selectAllFrom(SqlNode query, SqlParserPos at) {
+    SqlNodeList all = SqlNodeList.of(SqlIdentifier.star(at));
+    return new SqlSelect(
+        at, null, all, query, null, null, null, null, null, null, null, null, null);
   }
 
   private static SqlNode percentile(SqlNode function, SqlNodeList order) {

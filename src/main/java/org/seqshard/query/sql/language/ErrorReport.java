@@ -12,7 +12,10 @@ import java.util.regex.Pattern;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.seqshard.common.ErrorCode;
@@ -28,6 +31,7 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
   private static final Pattern SUBQUERY = Pattern.compile("(?i)\\( *+(select|with)\\b");
   private static final Pattern ALIAS = Pattern.compile("(?i)\\b(?:as|with) (\\w+)");
+  private static final Pattern NULL_TEST = Pattern.compile("(?i)(?<!\\bas )(is|not)null\\b");
   private static final Pattern SLOT = Pattern.compile("`?\\$(text|integer)`?\\(\\d+\\)");
 
   /** A validated expression, nearly as the user wrote it. */
@@ -41,6 +45,34 @@ record ErrorReport(Shape shape, RelOptCluster cluster) {
   SeqshardException of(Mistake mistake) {
     SqlParserPos at = mistake.position();
     return error(offset(at.getLineNum(), at.getColumnNum()), mistake.code(), mistake.getMessage());
+  }
+
+  /** PostgreSQL's {@code x ISNULL} is a test, which Calcite would read as x with an alias. */
+  void refuseNullTestsAsAliases(SqlNode query) {
+    Trees.all(query)
+        .filter(SqlSelect.class::isInstance)
+        .flatMap(select -> ((SqlSelect) select).getSelectList().stream())
+        .filter(item -> item.getKind() == SqlKind.AS)
+        .map(item -> ((SqlCall) item).operand(1).getParserPosition())
+        .map(at -> offset(at.getLineNum(), at.getColumnNum()))
+        .filter(this::isNullTestAt)
+        .findFirst()
+        .ifPresent(
+            offset -> {
+              throw error(
+                  offset,
+                  ErrorCode.BAD_QUERY,
+                  "Write IS NULL or IS NOT NULL, or put AS before an alias.");
+            });
+  }
+
+  private boolean isNullTestAt(int offset) {
+    String text = shape.form().text();
+    return NULL_TEST
+        .matcher(text)
+        .useTransparentBounds(true)
+        .region(offset, text.length())
+        .lookingAt();
   }
 
   SeqshardException of(SqlParseException e) {

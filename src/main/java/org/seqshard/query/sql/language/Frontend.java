@@ -69,9 +69,12 @@ public final class Frontend {
       SizeLimit.check(parsed);
       NamedWindows.writeOut(parsed);
       AllowList.check(parsed);
+      errors.refuseNullTestsAsAliases(parsed);
       if (retries.contains(Retry.INNER_NAMES)) {
         InnerNames.makeDistinct(parsed);
       }
+      parsed = ListsInWindows.writtenOut(parsed);
+      SizeLimit.check(parsed);
       SqlNode plain =
           Desugar.of(
               Trees.copy(
@@ -83,10 +86,10 @@ public final class Frontend {
       SqlNode query = validator.validate(OuterTotals.moved(plain));
       MixedValues.check(validator, query);
       var converter = new Converter(validator, tables, cluster);
-      RelRoot root = converter.convertQuery(query, false, true);
+      RelRoot root = converter.convert(query);
       return new Statement(explain, root.project(), converter.selects(), headings(root));
     } catch (SqlParseException e) {
-      Shape mended = shape.withSelectBefore(errors.offsetOf(e));
+      Shape mended = shape.mendedAt(errors.offsetOf(e));
       if (mended != null) {
         checkpoint.run();
         return analyze(mended, metadata, checkpoint, retries);

@@ -6,8 +6,10 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.DelegatingScope;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -41,6 +43,10 @@ final class Pams extends SqlShuttle {
     inJoins(validator, select.getFrom());
   }
 
+  static boolean isPam(SqlNode node) {
+    return node instanceof SqlIdentifier name && PAMS.containsKey(name.names.getLast());
+  }
+
   private static void inJoins(Validator validator, @Nullable SqlNode tables) {
     if (tables instanceof SqlJoin join) {
       inJoins(validator, join.getLeft());
@@ -57,7 +63,7 @@ final class Pams extends SqlShuttle {
     if (call.getKind() == SqlKind.EQUALS && call.operand(0) instanceof SqlIdentifier name) {
       SqlOperator pam = PAMS.get(name.names.getLast());
       SqlIdentifier sequence = name.setName(name.names.size() - 1, "sequence");
-      if (pam != null && !isColumn(name, sequence)) {
+      if (pam != null && !isColumn(name, sequence, call.operand(1))) {
         return pam.createCall(call.getParserPosition(), sequence, call.operand(1));
       }
     }
@@ -65,11 +71,12 @@ final class Pams extends SqlShuttle {
   }
 
   /** A search has its PAMs as if they were columns, so the nearer table wins. */
-  private boolean isColumn(SqlIdentifier name, SqlIdentifier sequence) {
+  private boolean isColumn(SqlIdentifier name, SqlIdentifier sequence, SqlNode value) {
     SqlIdentifier column = validator.column(scope, name);
     SqlIdentifier search = validator.column(scope, sequence);
     if (column == null
         || search == null
+        || cannotBePam(value)
         || column.names.getFirst().equals(search.names.getFirst())) {
       return column != null;
     }
@@ -82,6 +89,14 @@ final class Pams extends SqlShuttle {
               .formatted(name));
     }
     return toColumn < toSearch;
+  }
+
+  /** A PAM is a constant text. {@code pam = g.pam} is a try to give one, and not a tautology. */
+  private static boolean cannotBePam(SqlNode value) {
+    return value instanceof SqlNumericLiteral
+        || SqlUtil.isCallTo(value, Functions.INTEGER_SLOT)
+        || (Trees.all(value).anyMatch(SqlIdentifier.class::isInstance)
+            && Trees.all(value).noneMatch(Pams::isPam));
   }
 
   /** How many scopes out the column's table is. */

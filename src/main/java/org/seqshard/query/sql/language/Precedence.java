@@ -22,7 +22,6 @@ import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.DelegatingScope;
-import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +80,7 @@ final class Precedence extends SqlShuttle {
    * Whether the join's ON has a name that both a table before the comma and an outer query have.
    * SQL means the outer one.
    */
-  static boolean mayMeanOuterRow(SqlValidatorImpl validator, SqlJoin join) {
+  static boolean mayMeanOuterRow(Validator validator, SqlJoin join) {
     SqlNode before = beforeComma(join);
     if (before == null
         || join.getConditionType() != JoinConditionType.ON
@@ -97,7 +96,8 @@ final class Precedence extends SqlShuttle {
                 node instanceof SqlIdentifier name
                     && !name.isStar()
                     && (name.isSimple() ? columns : tables).contains(name.names.getFirst())
-                    && isKnownTo(scope.getParent(), name));
+                    && (isKnownTo(scope.getParent(), name)
+                        || SharedColumns.isOuter(validator, scope, name)));
   }
 
   private static boolean isKnownTo(SqlValidatorScope scope, SqlIdentifier column) {

@@ -1,107 +1,134 @@
 package org.seqshard.query.sql.language;
 
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
-import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeUtil;
-import org.apache.calcite.sql.util.SqlShuttle;
-import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.sql.validate.DelegatingScope;
+import org.apache.calcite.sql.validate.ListScope;
+import org.apache.calcite.sql.validate.SqlValidatorNamespace;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Names the table of a column that USING has made one of two. Calcite knows such a column only in
- * the select list and as a whole key of GROUP BY, and hides from the planner where it comes from.
+ * its own query's select list and as a whole key of GROUP BY, and hides from the planner where it
+ * comes from.
  */
-final class SharedColumns extends SqlShuttle {
+final class SharedColumns {
   private final Validator validator;
-  private final SqlJoin from;
-  private final Predicate<String> isAlias;
+  private final SqlIdentifier name;
+  private final Predicate<SqlValidatorNamespace> hasColumn;
 
-  private SharedColumns(Validator validator, SqlJoin from, Predicate<String> isAlias) {
+  private SharedColumns(Validator validator, SqlIdentifier name) {
+    this(validator, name, table -> table.fieldExists(name.getSimple()));
+  }
+
+  private SharedColumns(
+      Validator validator, SqlIdentifier name, Predicate<SqlValidatorNamespace> hasColumn) {
     this.validator = validator;
-    this.from = from;
-    this.isAlias = isAlias;
+    this.name = name;
+    this.hasColumn = hasColumn;
   }
 
   static void qualify(Validator validator, SqlSelect select) {
-    if (!(select.getFrom() instanceof SqlJoin from) || AllowList.joinsByName(from).isEmpty()) {
-      return;
+    if (hasUsing(select.getFrom())) {
+      BareNames.replace(
+          validator, select, true, (name, from) -> new SharedColumns(validator, name).in(from));
     }
-    SqlNodeList items = select.getSelectList();
-    Set<@Nullable String> aliases = new HashSet<>();
-    var plain = new SharedColumns(validator, from, _ -> false);
-    for (int i = 0; i < items.size(); i++) {
-      SqlNode item = items.get(i);
-      SqlNode qualified = Objects.requireNonNull(item.accept(plain));
-      if (item instanceof SqlIdentifier column && !qualified.equals(item)) {
-        items.set(i, SqlValidatorUtil.addAlias(qualified, column.getSimple()));
-      } else {
-        items.set(i, qualified);
-        aliases.add(SqlValidatorUtil.alias(item));
-      }
-    }
-    plain.inConditions(from);
-    select.setWhere(plain.in(select.getWhere()));
-    select.setGroupBy((SqlNodeList) plain.in(select.getGroup()));
-
-    var later = new SharedColumns(validator, from, aliases::contains);
-    select.setHaving(later.in(select.getHaving()));
-    select.setQualify(later.in(select.getQualify()));
-    SqlNodeList order = select.getOrderList();
-    for (int i = 0; order != null && i < order.size(); i++) {
-      // A name by itself means a star's column first.
-      if (!(Validator.withoutDirection(order.get(i)) instanceof SqlIdentifier key
-          && key.isSimple()
-          && Stars.names(validator, select).contains(key.getSimple()))) {
-        order.set(i, later.in(order.get(i)));
-      }
+    List<ListScope> outer = outerTables(validator.getWhereScope(select));
+    if (outer.stream().map(SharedColumns::fromOf).anyMatch(SharedColumns::hasUsing)) {
+      // A search's own PAM comes before an outer column.
+      BareNames.replace(
+          validator,
+          select,
+          false,
+          (name, from) ->
+              new SharedColumns(validator, name).meanings(from).isEmpty() && !Pams.isPam(name)
+                  ? inNearest(validator, outer, name)
+                  : name);
     }
   }
 
   /** The name with its table's, if the select's USING has made it that of one column. */
   static SqlNode qualified(Validator validator, SqlSelect select, SqlIdentifier name) {
     return select.getFrom() instanceof SqlJoin from
-        ? new SharedColumns(validator, from, _ -> false).visit(name)
+        ? new SharedColumns(validator, name).in(from)
         : name;
+  }
+
+  /** Whether the name is that of a column that a USING outside the scope has made. */
+  static boolean isOuter(Validator validator, SqlValidatorScope scope, SqlIdentifier name) {
+    return name.isSimple() && !inNearest(validator, outerTables(scope), name).equals(name);
+  }
+
+  /** The nearest first. An ON or a LATERAL sees only some tables of its FROM. */
+  private static List<ListScope> outerTables(SqlValidatorScope scope) {
+    List<ListScope> found = new ArrayList<>();
+    for (SqlValidatorScope at = scope;
+        at instanceof DelegatingScope inner;
+        at = inner.getParent()) {
+      if (inner.getParent() instanceof ListScope tables) {
+        found.add(tables);
+      }
+    }
+    return found;
+  }
+
+  private static @Nullable SqlNode fromOf(ListScope tables) {
+    return tables.getNode() instanceof SqlSelect select ? select.getFrom() : tables.getNode();
+  }
+
+  private static boolean hasUsing(@Nullable SqlNode from) {
+    return from != null && !AllowList.joinsByName(from).isEmpty();
+  }
+
+  /** Calcite itself finds a column that just one table has. */
+  private static SqlNode inNearest(Validator validator, List<ListScope> outer, SqlIdentifier name) {
+    for (ListScope tables : outer) {
+      List<SqlValidatorNamespace> having =
+          tables.getChildren().stream()
+              .filter(table -> table.fieldExists(name.getSimple()))
+              .toList();
+      if (!having.isEmpty()) {
+        return having.size() == 1
+            ? name
+            : new SharedColumns(validator, name, having::contains).in(fromOf(tables));
+      }
+    }
+    return name;
   }
 
   /** Whether a side of the join has several columns of the name, which may differ. */
   static boolean isAmbiguous(
       Validator validator, SqlJoin join, String name, @Nullable SqlNode where) {
-    var columns = new SharedColumns(validator, join, _ -> false);
-    var column = new SqlIdentifier(name, join.getParserPosition());
-    return columns.mayDiffer(column, join.getLeft(), where)
-        || columns.mayDiffer(column, join.getRight(), where);
+    var column = new SharedColumns(validator, new SqlIdentifier(name, join.getParserPosition()));
+    return column.mayDiffer(join.getLeft(), where) || column.mayDiffer(join.getRight(), where);
   }
 
-  private boolean mayDiffer(SqlIdentifier name, SqlNode tables, @Nullable SqlNode where) {
-    if (!(tables instanceof SqlJoin join) || meanings(name, join).size() < 2) {
+  private boolean mayDiffer(SqlNode tables, @Nullable SqlNode where) {
+    if (!(tables instanceof SqlJoin join) || meanings(join).size() < 2) {
       return false;
     }
-    boolean twoSides =
-        !meanings(name, join.getLeft()).isEmpty() && !meanings(name, join.getRight()).isEmpty();
+    boolean twoSides = !meanings(join.getLeft()).isEmpty() && !meanings(join.getRight()).isEmpty();
     var equal = new EqualColumns(join, name.getSimple());
     boolean tied =
         shares(join, name)
             || (!join.getJoinType().generatesNullsOnLeft() && equal.followFrom(join.getCondition()))
             || (join.getJoinType() != JoinType.COMMA && equal.followFrom(where));
     return (twoSides && !tied)
-        || mayDiffer(name, join.getLeft(), where)
-        || mayDiffer(name, join.getRight(), where);
+        || mayDiffer(join.getLeft(), where)
+        || mayDiffer(join.getRight(), where);
   }
 
   private static boolean shares(SqlJoin join, SqlIdentifier name) {
@@ -110,45 +137,23 @@ final class SharedColumns extends SqlShuttle {
             && SqlIdentifier.simpleNames(using).contains(name.getSimple()));
   }
 
-  private @Nullable SqlNode in(@Nullable SqlNode clause) {
-    return clause == null ? null : clause.accept(this);
-  }
-
-  private void inConditions(SqlNode tables) {
-    if (tables instanceof SqlJoin join) {
-      inConditions(join.getLeft());
-      inConditions(join.getRight());
-      if (join.getConditionType() == JoinConditionType.ON) {
-        join.setOperand(5, new SharedColumns(validator, join, isAlias).in(join.getCondition()));
-      }
-    }
-  }
-
-  @Override
-  public @Nullable SqlNode visit(SqlCall call) {
-    if (call.getKind() == SqlKind.AS) {
-      call.setOperand(0, in(call.operand(0)));
-      return call;
-    }
-    return call.isA(SqlKind.QUERY) ? call : super.visit(call);
-  }
-
-  @Override
-  public SqlNode visit(SqlIdentifier name) {
-    List<SqlNode> meanings =
-        name.isSimple() && !isAlias.test(name.getSimple()) ? meanings(name, from) : List.of();
+  /** The name itself unless it has just one meaning. */
+  private SqlNode in(@Nullable SqlNode tables) {
+    List<SqlNode> meanings = meanings(tables);
     return meanings.size() == 1 ? meanings.getFirst() : name;
   }
 
-  private List<SqlNode> meanings(SqlIdentifier name, SqlNode tables) {
+  private List<SqlNode> meanings(@Nullable SqlNode tables) {
     if (!(tables instanceof SqlJoin join)) {
-      String table = validator.nameOf(tables);
-      return Objects.requireNonNull(validator.getNamespace(tables)).fieldExists(name.getSimple())
-          ? List.of(new SqlIdentifier(List.of(table, name.getSimple()), name.getParserPosition()))
+      return tables != null
+              && hasColumn.test(Objects.requireNonNull(validator.getNamespace(tables)))
+          ? List.of(
+              new SqlIdentifier(
+                  List.of(validator.nameOf(tables), name.getSimple()), name.getParserPosition()))
           : List.of();
     }
-    List<SqlNode> left = meanings(name, join.getLeft());
-    List<SqlNode> right = meanings(name, join.getRight());
+    List<SqlNode> left = meanings(join.getLeft());
+    List<SqlNode> right = meanings(join.getRight());
     return shares(join, name) && left.size() == 1 && right.size() == 1
         ? List.of(merged(validator, join, name.getSimple(), left.getFirst(), right.getFirst()))
         : Stream.concat(left.stream(), right.stream()).toList();

@@ -69,6 +69,9 @@ final class Validator extends SqlValidatorImpl {
   private static final Set<SqlKind> SPREADS =
       EnumSet.of(SqlKind.VAR_POP, SqlKind.VAR_SAMP, SqlKind.STDDEV_POP, SqlKind.STDDEV_SAMP);
 
+  private static final Set<SqlKind> NULL_TESTS =
+      EnumSet.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL, SqlKind.COUNT);
+
   /** Calcite lets a locus into any operator. These standard ones can really take it. */
   private static final Set<SqlKind> TAKING_A_LOCUS =
       EnumSet.of(
@@ -137,6 +140,9 @@ final class Validator extends SqlValidatorImpl {
     if (expression instanceof SqlCall call && LocusCall.relatesLoci(call.getOperator())) {
       checkStrands(scope, call);
     }
+    if (expression instanceof SqlCall test && test.isA(NULL_TESTS)) {
+      test.getOperandList().forEach(this::keepCast);
+    }
     if (expression instanceof SqlCall call && !takesALocus(call)) {
       for (SqlNode operand : call.getOperandList()) {
         RelDataType known = operand == null ? null : getValidatedNodeTypeIfKnown(operand);
@@ -152,6 +158,17 @@ final class Validator extends SqlValidatorImpl {
       return checkWindow(scope, over, type);
     }
     return type;
+  }
+
+  /** Calcite would not make a cast that cannot be NULL just to test it, and so hide its failure. */
+  private void keepCast(SqlNode tested) {
+    if (tested instanceof SqlCall cast && cast.getKind() == SqlKind.CAST) {
+      RelDataType from = getValidatedNodeTypeIfKnown(cast.operand(0));
+      RelDataType to = getValidatedNodeTypeIfKnown(cast);
+      if (from != null && to != null && Converter.canFail(from, to)) {
+        setValidatedNodeType(cast, typeFactory.createTypeWithNullability(to, true));
+      }
+    }
   }
 
   /** Calcite has no such cast, and does not check a call whose type is known. */

@@ -30,6 +30,9 @@ public record Shape(Form form, List<Object> values, SourceMap source) {
   }
 
   private static final Pattern QUOTED_OR_PARENTHESIS = Pattern.compile("'[^']*+'|\"[^\"]*+\"|[()]");
+  private static final Pattern QUOTED_PARENTHESIS_OR_IN =
+      Pattern.compile(QUOTED_OR_PARENTHESIS + "|(?i)\\bin\\b");
+  private static final Pattern POSITION = Pattern.compile("(?i)\\bposition ?\\($");
   private static final Pattern ORDER_OR_LIMIT =
       Pattern.compile("(?i)(order|limit|offset|fetch)\\b");
   private static final Pattern INNER_QUERY =
@@ -37,17 +40,15 @@ public record Shape(Form form, List<Object> values, SourceMap source) {
   private static final String SELECT = "SELECT * FROM (";
 
   /**
-   * Writes {@code ((…) UNION (…) LIMIT 2)} as {@code (SELECT * FROM ((…) UNION (…)) LIMIT 2)}. In a
-   * FROM, Calcite's parser takes no ORDER BY or LIMIT after a query that starts with a parenthesis.
+   * Spells valid SQL as Calcite's parser needs it.
    *
-   * @param clause the offset in the text at which the parser has stopped
-   * @return null if no such clause stands there
+   * @param stop the offset in the text at which the parser has stopped
+   * @return null if nothing there can be mended
    */
-  public @Nullable Shape withSelectBefore(int clause) {
-    String text = form.text;
+  public @Nullable Shape mendedAt(int stop) {
     Deque<Integer> open = new ArrayDeque<>();
     int lastOpen = 0;
-    Matcher token = QUOTED_OR_PARENTHESIS.matcher(text).region(0, clause);
+    Matcher token = QUOTED_OR_PARENTHESIS.matcher(form.text).region(0, stop);
     while (token.find()) {
       if (token.group().equals("(")) {
         open.push(token.end());
@@ -55,22 +56,56 @@ public record Shape(Form form, List<Object> values, SourceMap source) {
         lastOpen = Objects.requireNonNullElse(open.poll(), 0);
       }
     }
-    if (open.isEmpty()
-        || !ORDER_OR_LIMIT.matcher(text).region(clause, text.length()).lookingAt()
-        || !INNER_QUERY.matcher(text).region(open.element(), clause).lookingAt()) {
+    if (open.isEmpty()) {
+      return null;
+    }
+    return POSITION.matcher(form.text).region(0, open.element()).find()
+        ? withCallBeforeIn(open.element(), stop)
+        : withSelectBefore(open.element(), lastOpen, stop);
+  }
+
+  /**
+   * Writes {@code position(a || b IN c)} as {@code position(coalesce((a || b)) IN c)}. The parser
+   * takes neither an operator nor parentheses there.
+   */
+  private @Nullable Shape withCallBeforeIn(int start, int stop) {
+    Matcher token = QUOTED_PARENTHESIS_OR_IN.matcher(form.text).region(start, form.text.length());
+    for (int depth = 0; depth >= 0 && token.find(); ) {
+      if (token.group().equals("(")) {
+        depth++;
+      } else if (token.group().equals(")")) {
+        depth--;
+      } else if (depth == 0 && token.group().equalsIgnoreCase("in") && token.start() > stop) {
+        return with(token.start(), "))").with(start, "coalesce((");
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Writes {@code ((…) UNION (…) LIMIT 2)} as {@code (SELECT * FROM ((…) UNION (…)) LIMIT 2)}. In a
+   * FROM, Calcite's parser takes no ORDER BY or LIMIT after a query that starts with a parenthesis.
+   *
+   * @param start of the innermost parentheses around the clause
+   * @param lastOpen the start of the last ones that are closed before it
+   */
+  private @Nullable Shape withSelectBefore(int start, int lastOpen, int clause) {
+    String text = form.text;
+    if (!ORDER_OR_LIMIT.matcher(text).region(clause, text.length()).lookingAt()
+        || !INNER_QUERY.matcher(text).region(start, clause).lookingAt()) {
       return null;
     }
     int close = text.substring(0, clause).stripTrailing().length() - 1;
     if (text.regionMatches(true, clause, "order", 0, "order".length())
         && text.charAt(close) == ')'
-        && text.substring(open.element(), lastOpen - 1).isBlank()) {
+        && text.substring(start, lastOpen - 1).isBlank()) {
       // The keys may be columns that a lone SELECT leaves out, so its parentheses go instead.
       char[] bare = text.toCharArray();
       bare[lastOpen - 1] = ' ';
       bare[close] = ' ';
       return new Shape(new Form(new String(bare), form.holes), values, source);
     }
-    return with(clause, ")").with(open.element(), SELECT);
+    return with(clause, ")").with(start, SELECT);
   }
 
   private Shape with(int offset, String words) {
