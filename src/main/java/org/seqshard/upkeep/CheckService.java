@@ -62,11 +62,9 @@ public final class CheckService extends CheckerGrpc.CheckerImplBase {
                 }
               });
     }
-    Set<String> leftovers = new HashSet<>(store.names());
-    for (Range range : catalog.current().ranges()) {
-      range.getFilesList().forEach(file -> leftovers.remove(file.getName()));
-    }
-    return reply.setLeftoverFiles(leftovers.size()).build();
+    // Files first, so that the state is no older than any of them.
+    List<String> files = store.names();
+    return reply.setLeftoverFiles(catalog.current().inNoRange(files).size()).build();
   }
 
   /** One range that cannot be read must not keep the others from being checked. */

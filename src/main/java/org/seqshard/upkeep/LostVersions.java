@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.Set;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.common.Disk;
@@ -68,12 +66,8 @@ final class LostVersions {
 
   /** The note lags, and a node may die before it hears of a version whose files it has. */
   private boolean mayLackALaterOne(CatalogState state) {
-    if (state.head().getLeapsList().stream().allMatch(l -> l.getVersion() <= seen.getVersion())) {
-      return false;
-    }
-    Set<String> unnamed = new HashSet<>(store.names());
-    state.ranges().forEach(range -> range.getFilesList().forEach(f -> unnamed.remove(f.getName())));
-    return !unnamed.isEmpty();
+    return state.head().getLeapsList().stream().anyMatch(l -> l.getVersion() > seen.getVersion())
+        && !state.inNoRange(store.names()).isEmpty();
   }
 
   /** As links, which take no room. */

@@ -12,6 +12,7 @@ import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -220,6 +221,13 @@ public final class CatalogState {
   /** Bin ranges and then suffix ranges, each in key order. None before the first load. */
   public List<Range> ranges() {
     return layout.all();
+  }
+
+  /** Those of the files' names that no range has, as a set of the caller's own. */
+  public Set<String> inNoRange(Collection<String> files) {
+    Set<String> unnamed = new HashSet<>(files);
+    ranges().forEach(range -> range.getFilesList().forEach(file -> unnamed.remove(file.getName())));
+    return unnamed;
   }
 
   public List<Range> ranges(RangeKind kind) {

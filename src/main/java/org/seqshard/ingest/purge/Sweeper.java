@@ -54,9 +54,7 @@ public final class Sweeper {
         earlierWork = catalog.oldestIndexInUse() < task.getIndex();
         old.addAll(store.names());
       }
-      catalog.current().ranges().stream()
-          .flatMap(range -> range.getFilesList().stream())
-          .forEach(file -> old.remove(file.getName()));
+      old = catalog.current().inNoRange(old);
       boolean records = catalog.holdsPurgedRecords();
       boolean clean = old.isEmpty() && !records && !(earlierWork && task.getErased());
       if (clean || waited >= task.getWaitSeconds()) {
