@@ -167,4 +167,8 @@ The limit of 15 s on delay is a sum of two documented waits, and was set before 
 
 All three were caught in their first run of 60 s: the dropped range by 2 wrong answers in 2 faults, the stale version by 12 queries in 9 pauses, and the missing sync by 12 ranges with no replica after one loss of power. All three were caught again at 8865a17. A fourth, in the relays, gave 15 stale queries and 9 calls served to revoked tokens in its first run. All four were caught at `59ea862`. The three on three nodes were caught again at `4cd57b6`, and all four at `2a9dd5f`. At `f7c822b` four of five were caught. The missing sync was not, in one run with three losses of power and four loads; why is not known.
 
-At `f7c822b`, one run of `scripts/planted-bugs` caught four of the five. It missed the missing sync, and why was not found.
+At `f7c822b`, one run of `scripts/planted-bugs` caught four of the five. It missed the missing sync, as did two later runs on a crowded machine.
+
+**Why.** Every 2 s the scrub checks a node's files that are still unchecked, since `a8757ec9` with direct reads. The harness's `check` between faults reads all files so. The kernel writes a file out before such a read. On an ext4 image, an unsynced file of 256 KiB was empty after a loss of power, and whole if it had been read directly first. So the power must mostly fail within seconds of a commit. In the run whose logs were kept, the last load was acknowledged 7 s before the first loss, and the next after the second. Nodes did find damaged files, but no range lost all its copies.
+
+More runs would only raise the odds. `FileStoreTest.contentIsSyncedBeforeItsName` watches the syncs themselves, and the script now runs it if the harness finds nothing. It failed with the patch.

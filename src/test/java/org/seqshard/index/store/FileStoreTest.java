@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.Syncs;
 import org.seqshard.index.store.DiskCheck.Verdict;
 import org.seqshard.wire.FileKind;
 import org.seqshard.wire.FileRef;
@@ -57,6 +58,19 @@ class FileStoreTest {
     FileRef ref = write(FileStore.durable(folder));
 
     assertEquals(ref, write(store));
+  }
+
+  @Test
+  void contentIsSyncedBeforeItsName() throws IOException {
+    var store = FileStore.durable(folder);
+
+    List<String> synced =
+        Syncs.during(() -> write(store)).stream()
+            .filter(path -> path.startsWith(folder))
+            .map(path -> path.equals(folder) ? "name" : "content")
+            .toList();
+
+    assertEquals(List.of("content", "name"), synced);
   }
 
   @Test
