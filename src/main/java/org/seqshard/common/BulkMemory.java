@@ -156,7 +156,11 @@ public final class BulkMemory {
 
   /** What all tasks may hold together, and so one of them. */
   private long mostSteps() {
-    return Math.min(ceilingSteps, room.mostForTask() / STEP_BYTES);
+    return stepsWithin(room.mostForTask());
+  }
+
+  private long stepsWithin(long bytes) {
+    return Math.min(ceilingSteps, bytes / STEP_BYTES);
   }
 
   private void drop(long steps) {
@@ -234,6 +238,10 @@ public final class BulkMemory {
       long mostSteps = mostSteps();
       wantedSteps = steps + more;
       if (wantedSteps > mostSteps) {
+        // No change waits for an upload, so their bytes will be free again.
+        if (isUpload && wantedSteps <= stepsWithin(room.mostForTaskAlone())) {
+          throw overloaded();
+        }
         throw new SeqshardException(
             ErrorCode.TOO_LARGE,
             "This needs more than the %,d MiB that a node has for an upload or a task of a build. Split the batch, or give the nodes a larger heap."

@@ -44,7 +44,11 @@ public final class HeapRoom {
 
   /** What one task can wait for. Changes keep their bytes until their build has ended. */
   synchronized long mostForTask() {
-    return totalBytes() - changeBytes() + heapBytes / 8;
+    return mostForTaskAlone() - changeBytes();
+  }
+
+  long mostForTaskAlone() {
+    return totalBytes() + heapBytes / 8;
   }
 
   /** A task that could never fit gets what it lacks from the slack, until the next call. */

@@ -2,6 +2,8 @@ package org.seqshard.common;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.HeapRoom.ChangeLease;
 
 /** With the sizes of the default heap. */
@@ -22,11 +27,13 @@ class HeapRoomTest {
   private final MemoryBudget shards = new MemoryBudget(256 * MIB, 256 * MIB, room);
   private final BulkMemory bulk = new BulkMemory(room, List.of(gateway, shards), Duration.ZERO);
 
-  @Test
-  void budgetsTogetherLeaveSlackBesideTheCatalog() {
-    room.setCatalogBytes(FULLEST_CATALOG);
+  /** They leave a quarter of the heap beside the catalog, until that would be below their floor. */
+  @ParameterizedTest
+  @CsvSource({"200, 568", "319, 449", "320, 448", "400, 448", "900, 448"})
+  void budgetsTogetherLeaveSlackBesideTheCatalog(long catalogMebibytes, int mebibytes) {
+    room.setCatalogBytes(catalogMebibytes * MIB);
 
-    assertEquals(448, fill(gateway) + fill(shards));
+    assertEquals(mebibytes, fill(gateway) + fill(shards));
     assertEquals(ErrorCode.OVERLOADED, failure(() -> bulk.once(() -> take(10))));
     assertEquals(ErrorCode.OVERLOADED, failure(() -> change(1)));
   }
@@ -55,11 +62,30 @@ class HeapRoomTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/passing-shortage-is-too-large.md")
+  void taskThatFitsOnceAnotherChangeHasEndedIsNotTooLarge() {
+    try (var _ = change(1);
+        var _ = change(96)) {
+      assertNotEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.untilDone(() -> take(650))));
+    }
+  }
+
+  @Test
+  void uploadThatFitsOnceAChangeHasEndedMayTryAgain() {
+    try (var _ = change(96)) {
+      assertEquals(ErrorCode.OVERLOADED, failure(() -> bulk.once(() -> take(704))));
+      assertEquals(ErrorCode.TOO_LARGE, failure(() -> bulk.once(() -> take(705))));
+    }
+    assertTrue(bulk.once(() -> take(704)));
+  }
+
+  @Test
   void queryKeepsItsLimitBesideItsStreamsWhateverTheCatalogWeighs() {
     room.setCatalogBytes(900 * MIB);
     shards.new Lease("Its streams").take(100 * MIB);
 
     assertTrue(queryTakes(false, 256, 60));
+    assertFalse(gateway.new Lease("A census").tryTake(33 * MIB));
     assertDoesNotThrow(() -> change(1));
   }
 
@@ -68,6 +94,7 @@ class HeapRoomTest {
     room.setCatalogBytes(FULLEST_CATALOG);
     shards.new Lease("Its streams").take(256 * MIB);
 
+    assertFalse(queryTakes(false, 193));
     assertTrue(queryTakes(true, 256, 60));
   }
 
