@@ -56,3 +56,15 @@ No limit, wait or seed was eased.
 Seed 10 of the long build takes about 1.6 times the calm time, where the test asks for 1.5. Its build is sound, which a second test holds it to. That is a matter of speed, and was not worked on.
 
 **A test that failed on two cores.** `LoaderTest.unrelatedGenomesTravelWholeAndMakeFewTemplates` allowed three transfers of templates, and saw four. Each template that is made is also offered to further nodes in the background, so that count depends on timing, and it is not what the test is about. It now counts distinct templates, and allows two where it allowed up to three, and one transfer of each to a node. An independent model-run tester judged that stricter about templates, and looser about transfers.
+
+## A second review
+
+A model-run reader who had written none of them compared these with their earlier forms.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `LoaderTest` | Four transfers passed, which is each template to every node. | Four are right if genomes queue, which is chance. A second test sends one genome at a time and asks for exactly two. It failed when templates were always spread; the first passed. |
+| `MemoryBudgetTest.listingsNeverWaitForEachOther` | It ran only beside the fullest catalog. | It also runs with none, and on both sides of the size at which borrowing ends. With no catalog, three listings get the refusal that two got. |
+| `HeapRoomTest` | With the room's floor, nothing held the budgets to a quarter of the heap beside the catalog, or refused anything beside one that is too large. | The room is exact for five catalogs, above and at the floor, and a query past the floor is refused. The quarter is kept only up to a catalog of 320 MiB, by design. |
+| `HungDiskTest` | The node no longer had to end once its comparison was over. | It must again. |
+| `e2e/commands.test.js`, exit code 4 for a folder in use | Nothing: code, message and empty output are as exact as before. | The table of exit codes lacked the case, and the changelog gave it another change's advice. |

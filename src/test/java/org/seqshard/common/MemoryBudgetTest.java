@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.MemoryBudget.Claim;
 import org.seqshard.common.MemoryBudget.Lease;
@@ -83,19 +86,31 @@ class MemoryBudgetTest {
     assertFalse(taken.join());
   }
 
-  @Test
-  void listingsNeverWaitForEachOther() {
-    room.setCatalogBytes(384 * MIB);
-    Lease second = lease(begun());
-    second.take(200 * MIB);
-    CompletableFuture<Boolean> first = startWaiting(200 * MIB);
+  /** The one that the others wait for borrows if the room holds them all, and else is refused. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, true", "190, 1, true", "191, 1, false", "384, 1, false", "0, 2, false"})
+  @Timeout(120)
+  void listingsNeverWaitForEachOther(long catalogMebibytes, int waiters, boolean borrows) {
+    room.setCatalogBytes(catalogMebibytes * MIB);
+    Lease holder = lease(begun());
+    holder.take(200 * MIB);
+    List<CompletableFuture<Boolean>> waiting =
+        Stream.generate(() -> lease(begun()))
+            .limit(waiters)
+            .map(lease -> startWaiting(lease, 200 * MIB).whenComplete((_, _) -> lease.close()))
+            .toList();
 
     Lease others = budget.new Lease("others");
     others.take(150 * MIB);
-    assertEquals(ErrorCode.OVERLOADED, failure(() -> second.take(50 * MIB)));
-    second.close();
+    if (borrows) {
+      holder.take(50 * MIB);
+    } else {
+      assertEquals(ErrorCode.OVERLOADED, failure(() -> holder.take(50 * MIB)));
+    }
+    assertFalse(Thread.currentThread().isInterrupted(), "it waited");
+    holder.close();
     others.close();
-    assertTrue(first.join());
+    waiting.forEach(taken -> assertTrue(taken.join()));
   }
 
   @Test

@@ -49,11 +49,16 @@ class HungDiskTest {
           Executors.newSingleThreadScheduledExecutor()
               .scheduleWithFixedDelay(System::gc, 0, 100, TimeUnit.MILLISECONDS);
       var own = new OwnDisk();
-      if (arguments[1].equals("write, uncompared")) {
+      boolean comparing = arguments[1].equals("write, uncompared");
+      if (comparing) {
         own.beginComparison(Duration.ZERO);
       }
       HungDisk.watch(DiskWatch.of(probe, 2), probe, own, () -> System.out.println("hung up"));
       System.out.println();
+      if (comparing) {
+        var _ = System.in.read();
+        own.setSilenceShared(false);
+      }
       var _ = (int) sleep.invokeExact(300);
     }
   }
@@ -75,6 +80,9 @@ class HungDiskTest {
     try {
       assertEquals('\n', victim.getInputStream().read());
       assertFalse(victim.waitFor(8, TimeUnit.SECONDS));
+
+      victim.getOutputStream().close();
+      assertHangsUpAndEnds(victim, 120);
     } finally {
       victim.destroyForcibly();
     }
@@ -103,11 +111,16 @@ class HungDiskTest {
     Process victim = start(hanging);
     try {
       assertEquals('\n', victim.getInputStream().read());
-      assertTrue(victim.waitFor(seconds, TimeUnit.SECONDS));
-      assertEquals(ExitCode.FAILED, victim.exitValue());
-      assertEquals("hung up", victim.inputReader(UTF_8).readLine());
+      assertHangsUpAndEnds(victim, seconds);
     } finally {
       victim.destroyForcibly();
     }
+  }
+
+  private static void assertHangsUpAndEnds(Process victim, int seconds)
+      throws IOException, InterruptedException {
+    assertTrue(victim.waitFor(seconds, TimeUnit.SECONDS));
+    assertEquals(ExitCode.FAILED, victim.exitValue());
+    assertEquals("hung up", victim.inputReader(UTF_8).readLine());
   }
 }

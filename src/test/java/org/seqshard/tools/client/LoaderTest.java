@@ -404,6 +404,19 @@ class LoaderTest {
     assertTrue(templates.size() <= madeTemplates.size() * nodes.size(), templates::toString);
   }
 
+  /** One at a time they never queue at a node, which is the only cause for a further transfer. */
+  @Test
+  void templatesOfUnrelatedGenomesTravelOnceUnlessGenomesQueue() {
+    try (var client = new Client(urls().subList(0, 1), "token", null, Duration.ofMinutes(5));
+        var loader = new Loader(client, 12, Progress.SILENT, SentSamples.UNNOTED)) {
+      genomes(0, 12, false).forEach(genome -> loader.batch(List.of(genome)).commit(false));
+    }
+
+    assertEquals(12, uploads.size());
+    assertEquals(2, madeTemplates.size());
+    assertEquals(2, templates.size(), templates::toString);
+  }
+
   @Test
   void lostTemplateIsSentAgainUnlessAPurgeTookIt() {
     try (var client = new Client(urls().subList(0, 1), "token", null, Duration.ofMinutes(5));
