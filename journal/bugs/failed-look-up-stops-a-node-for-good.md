@@ -10,6 +10,6 @@ An independent model-run tester saw it in the code. A node whose `--host` or `--
 
 **Fix.** It exits with 4, as it does when it cannot listen, and systemd starts it again.
 
-**The same mistake elsewhere.** A node also exited with 2 if its last process still held the folder after 5 s, as one does that waits for a disk. That is 4 now. And an independent model-run tester of the operator's tools saw a node whose disk gave errors say that it had no secret, and exit with 2: `Files.exists` is false for a look-up that fails. With `--create` it would have tried to make a new one. That is 1 now. `backup --update` asked for its label in the same way, and now refuses; that has no test.
+**The same mistake elsewhere.** A node also exited with 2 if its last process still held the folder after 5 s, as one does that waits for a disk. That is 4 now. And an independent model-run tester of the operator's tools saw a node whose disk gave errors say that it had no secret, and exit with 2: `Files.exists` is false for a look-up that fails. With `--create` it would have tried to make a new one. That is 1 now. `backup --update` asked for its label in the same way, and now refuses; `BackupTest.labelThatCannotBeLookedUpIsNotTakenForMissing` failed with that taken out.
 
 **Cost.** A misspelt name is tried every 2 s, with its message in the log each time.

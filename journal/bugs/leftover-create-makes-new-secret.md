@@ -12,4 +12,4 @@ An independent model-run tester of the operator's tools emptied the folder of a 
 
 **Cost.** A first start waits up to 2 s for each seed that does not answer. Behind a proxy that takes every connection, the founder needs its secret beforehand, or no `--join`.
 
-**The mark's voters too.** An independent model-run tester of the fixes showed that a founder without `--join` still made a secret while the voters of its mark ran. They are now asked as well, and the test has that case. The tester's script failed before; the new case was not run on the old code.
+**The mark's voters too.** An independent model-run tester of the fixes showed that a founder without `--join` still made a secret while the voters of its mark ran. They are now asked as well, and the test has that case. The tester's script failed before; so did the new case, with the fix taken out.

@@ -1,8 +1,8 @@
 # A lone voter does not start again on a disk that another program has filled
 
-**State:** fixed
+**State:** partly fixed
 
-**Test:** `SmallDiskTest.loneNodeStartsAgainThoughAnotherProgramHasFilledItsDisk`
+**Test:** `SmallDiskTest.loneNodeStartsAgainThoughAnotherProgramHasFilledItsDisk`; expected to fail: `SmallDiskTest.loneNodeStartsAgainThoughAnotherProgramHasTakenItsSpareRoomToo`
 
 Suspected by a model-run reviewer. On a real node, a restart worked with 8 MB, 1.5 MB and 300 kB free. With nothing free it answered no query until an operator had made room.
 
@@ -14,4 +14,6 @@ Suspected by a model-run reviewer. On a real node, a restart worked with 8 MB, 1
 
 **Cost.** 2 MB and twice the saved catalog on each voter.
 
-**Left.** The file helps once. A program that goes on writing takes that room too, and the operator must stop it.
+**Left.** The file helps once. A program that goes on writing takes that room too, and the operator must stop it. The node then goes on by itself. No small fix was seen: a new log needs a lock, a term and a snapshot on the disk before the old log may go.
+
+With an empty catalog and no spare, a node started with 16 KiB free, and not with 4 KiB or none. So the open test loads nothing: what a start deletes of a load could be room enough, and the test would pass by chance.

@@ -10,7 +10,7 @@ An independent model-run tester of the fixes stopped one of three voters, made v
 
 **Fix.** Every new group asks whether the voters without their logs could have committed by themselves. Each voter says which folder it has, and whether a log is damaged or cannot be read. If they could, the group waits for a log that cannot be read, asks every running node for a newer state, and then leaps. A try that seated too few is not followed by another leap. A log that could not be read is not deleted to make room, and `--create` founds nothing beside it.
 
-**The same mistake elsewhere.** The check that a purge has left nothing in the log stopped at damage and called the log clean. It now reports the log until that part is gone. The names of `catalog/` and the folders above it are now synced. Both were read and not seen, and have no test.
+**The same mistake elsewhere.** The check that a purge has left nothing in the log stopped at damage and called the log clean. It now reports the log until that part is gone. The names of `catalog/` and the folders above it are now synced. Both were read and not seen. `SeatFoldersTest.damagedSegmentMayHidePurgedRecords` and `LogFolderTest.namesOfTheCatalogsFolderAndOfThoseAboveAreSynced` each failed with its fix taken out.
 
 **A false message.** With `--recover` two nodes form a group at once, and the loser said that no voter had 16 MB free. Now only a voter whose own log fails says so.
 

@@ -10,6 +10,6 @@ Read in the code by an independent model-run tester of the operator's tools, and
 
 **Fix.** The node remembers such folders. A purge or `--verify` deletes them again, and reports the node if that fails.
 
-The same reader saw that deletions were not synced, so a power loss just after a purge could bring files back. The folders are synced now. That has no test.
+The same reader saw that deletions were not synced, so a power loss just after a purge could bring files back. The folders are synced now. `SweeperTest.sweepSyncsTheFoldersFromWhichFilesHaveGone` failed with either sync taken out.
 
-**A regression.** An independent model-run tester of the fixes made `uploads` a volume of its own. The start could not delete that folder itself, so it was noted as left over. Each `purge --verify` then emptied it, live uploads too, and every purge failed. A folder that is used again is no longer noted. `SweeperTest` covers the new method, but only the tester's script, which needs root, shows the bug.
+**A regression.** An independent model-run tester of the fixes made `uploads` a volume of its own. The start could not delete that folder itself, so it was noted as left over. Each `purge --verify` then emptied it, live uploads too, and every purge failed. A folder that is used again is no longer noted. `SweeperTest` covers only the new method, which a start need not call. `SmallDiskTest.checkOfAPurgeSparesUploadsThatHaveAVolumeOfTheirOwn` mounts such a volume without root, and failed with the fix taken out.

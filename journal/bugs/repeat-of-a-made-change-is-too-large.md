@@ -10,4 +10,4 @@ An independent model-run tester of the fixes found it in our charging of changes
 
 **Fix.** A change that is too large to read still gets its id looked up: it is told its outcome if it was made, and is refused otherwise.
 
-The test covers that look-up, and not the route, since the heap of the tests would need a change of 7 million values. So it was not seen to fail.
+The first test covers only that look-up, and passed with the fix taken out of the route. The second sends the repeat to the same node, started again with a small heap, and failed.

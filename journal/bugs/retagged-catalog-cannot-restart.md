@@ -16,4 +16,4 @@ An independent model-run tester of the fixes found it. 9,000 samples with 220 sh
 
 **Pins and further loads** of such samples were not bounded by that. Growth past 3 million attributes in the newest and the pinned versions is now refused. They take 450 MB, which is what the heap has beside the room's floor, and are 333 for each of 9,000 samples. 
 
-A tester of that fix loaded 330 attributes each, within the bound, and a retag ended the node: it holds the old and the new records at once. So one version may now hold 2 million, which is 600 MB twice over, and is the size at which a real node had outlived three retags and a restart. The test's last two steps cover the bounds; they were not seen to fail.
+A tester of that fix loaded 330 attributes each, within the bound, and a retag ended the node: it holds the old and the new records at once. So one version may now hold 2 million, which is 600 MB twice over, and is the size at which a real node had outlived three retags and a restart. Each of the three rules was taken out by itself, and the test failed each time.

@@ -24,7 +24,7 @@ Two independent model-run testers, of the operator's tools and of durability, fo
 
 **A mark outside the folder.** An independent model-run tester checked the argument below, and saw that it left out a founder whose `--token-file` lies elsewhere. The mark beside that file now lists the other voters, and they are the seeds of a founder that has none. It is written only once the node has joined, or the rolled-back state would erase it. The test runs real nodes, with the folder rolled back or emptied; both served at once without the fix. The cost: to found a new cluster at that address with that token file, the operator must start the old voters or delete the mark.
 
-A tester of that fix found two faults in it. A `--join` that named only the founder, as one list shared by all nodes does, hid the mark; its voters are now added to any seeds, and the test's rolled-back case has such a list. And a mark that could not be read, after a first start as root, stopped a sound node; that is now a warning (`FoundingMarkTest`, which was not run against the old code, whose method differed; the tester's script failed on it).
+A tester of that fix found two faults in it. A `--join` that named only the founder, as one list shared by all nodes does, hid the mark; its voters are now added to any seeds, and the test's rolled-back case has such a list. And a mark that could not be read, after a first start as root, stopped a sound node; that is now a warning (`FoundingMarkTest`, which failed with that taken out).
 
 **Left.** With no seeds, no mark and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
 

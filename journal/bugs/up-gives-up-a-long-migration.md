@@ -2,7 +2,7 @@
 
 **State:** fixed
 
-**Test:** `PatienceTest.timeStartsAgainOnlyWhileThereIsProgress`
+**Test:** `LongMigrationTest`, `PatienceTest.timeStartsAgainOnlyWhileThereIsProgress`
 
 A suspicion from the code, which an independent model-run tester of the operator's tools showed with the compiler switched off, in place of a large cohort. `up` exited with 4 after 302 s while the migration went on, though the manual says that it waits.
 
@@ -10,6 +10,6 @@ A suspicion from the code, which an independent model-run tester of the operator
 
 **Fix.** The five minutes start again whenever `status` has the migration as its only problem. A migration that keeps failing adds another, so `up` does not wait for ever.
 
-The test covers only the new way of waiting. The whole case takes six minutes, and only the tester's script shows it.
+`PatienceTest` covers only the new way of waiting, and passed with the fix taken out of `up`. `LongMigrationTest` runs `up` beside a stand-in node, with no time in place of the five minutes. It failed without the fix, and also when `up` waited beside a second problem.
 
 A tester of the fix read that `up` would still give up if a migration goes on beside another problem, such as a missing third copy. That was not run.

@@ -7,13 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.raft.Seat;
 import org.seqshard.common.ChildJvm;
@@ -31,6 +32,7 @@ import org.seqshard.common.FullDisk;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.ingest.LoadCluster;
+import org.seqshard.ingest.purge.PurgeReport;
 import org.seqshard.tools.cli.Main;
 import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.tools.client.Call;
@@ -79,15 +81,52 @@ class SmallDiskTest {
   @ValueSource(ints = {8 << 20, 0})
   void loneNodeStartsAgainThoughAnotherProgramHasFilledItsDisk(int freeBytes) throws IOException {
     assertEquals(1, Loader.load(client, COHORT.samples(0, 1)).version());
-    File spare = disk().resolve("node/catalog/spare").toFile();
-    assertTrue(Patience.await(HUNG, () -> spare.length() >= 2 * Seat.SEGMENT_BYTES));
-    kill();
+    killOnceItHasItsSpare();
     leaveFree(freeBytes);
 
     start("--no-tls");
 
     assertEquals(
         "sample\n" + Cohort.name(0) + "\n", client.query("SELECT sample FROM samples").text());
+  }
+
+  /** Without a load, whose leftovers a start would turn into room. */
+  @Test
+  @ExpectedToFail("journal/bugs/lone-voter-on-a-full-disk.md")
+  void loneNodeStartsAgainThoughAnotherProgramHasTakenItsSpareRoomToo() throws IOException {
+    killOnceItHasItsSpare();
+    Files.delete(spare());
+    leaveFree(0);
+
+    launch("--no-tls");
+
+    assertTrue(Patience.await(Duration.ofSeconds(30), this::isReady));
+  }
+
+  private void killOnceItHasItsSpare() {
+    assertTrue(Patience.await(HUNG, () -> spare().toFile().length() >= 2 * Seat.SEGMENT_BYTES));
+    kill();
+  }
+
+  private Path spare() {
+    return disk().resolve("node/catalog/spare");
+  }
+
+  /** A start cannot delete such a folder. */
+  @Test
+  void checkOfAPurgeSparesUploadsThatHaveAVolumeOfTheirOwn()
+      throws IOException, InterruptedException {
+    kill();
+    List<String> command = new ArrayList<>(inNamespace());
+    command.addAll(List.of("mount", "-t", "tmpfs", "none", folder + "/disk/node/uploads"));
+    assertEquals(0, new ProcessBuilder(command).start().waitFor());
+    start("--no-tls");
+    Path upload = Files.createFile(disk().resolve("node/uploads/under-way"));
+
+    PurgeReport report = client.send(Call.get("/v1/purge")).json(PurgeReport.class);
+
+    assertEquals(List.of(), report.problems());
+    assertTrue(Files.exists(upload));
   }
 
   @Test
@@ -112,11 +151,20 @@ class SmallDiskTest {
     assertTrue(FullDisk.caused(refusal), refusal.getMessage());
   }
 
+  private List<String> inNamespace() {
+    return List.of("nsenter", "-U", "-m", "--preserve-credentials", "-t", namespace);
+  }
+
   private void start(String option) throws IOException {
+    launch(option);
+    assertTrue(Patience.await(HUNG, this::isReady));
+  }
+
+  private void launch(String option) throws IOException {
     node =
         Optional.of(
             ChildJvm.startUnder(
-                List.of("nsenter", "-U", "-m", "--preserve-credentials", "-t", namespace),
+                inNamespace(),
                 "-Xmx512m",
                 Main.class,
                 "node",
@@ -125,7 +173,6 @@ class SmallDiskTest {
                 "--port=" + port,
                 "--dir=" + folder.resolve("disk/node"),
                 "--token-file=" + folder.resolve("token")));
-    assertTrue(Patience.await(HUNG, this::isReady));
   }
 
   private boolean isReady() {

@@ -12,12 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.cluster.catalog.CatalogState;
 import org.seqshard.cluster.catalog.Recovery;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.LoadCluster.Node;
 import org.seqshard.wire.Command;
 import org.seqshard.wire.CommitVersion;
+import org.seqshard.wire.FileKind;
 
 /** The catalog is wrong, and the nodes' files are all that is left of an acknowledged version. */
 class CleanUpTest {
@@ -78,6 +80,26 @@ class CleanUpTest {
       List<String> kept = FileStore.scratch(after.store.setAsideFolder()).names();
       assertTrue(kept.containsAll(files));
       assertFalse(after.store.names().containsAll(files));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/new-node-sets-files-aside.md")
+  void nodeThatCameEmptyAfterALeapSetsNothingAside() {
+    try (var test = new SteppedCluster(folder, 2, 1 << 30)) {
+      CatalogState state = test.state();
+      var leapt = state.toImage().toBuilder().setHead(Recovery.pastLostVersions(state.head(), 0));
+      test.cluster.catalog.replace(CatalogState.of(leapt.build()));
+      Node node = test.node(0);
+      Upkeep upkeep = test.upkeep(node);
+      try (var ofABuild = node.store.create(FileKind.TEXT)) {
+        ofABuild.writeLong(1);
+        var _ = ofABuild.finish();
+      }
+
+      upkeep.tidy();
+
+      assertFalse(Files.exists(node.store.setAsideFolder()));
     }
   }
 }

@@ -3,6 +3,7 @@ package org.seqshard.ingest.purge;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.reflect.Reflection;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.cluster.catalog.Catalog;
 import org.seqshard.cluster.catalog.MemoryCatalog;
 import org.seqshard.cluster.catalog.StateHold;
+import org.seqshard.common.Syncs;
 import org.seqshard.common.api.Change;
 import org.seqshard.index.store.FileStore;
 import org.seqshard.ingest.LoadCluster;
@@ -86,6 +88,20 @@ class SweeperTest {
     Path staged = Files.createDirectories(uploads.resolve("comm"));
     assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
     assertFalse(Files.exists(staged));
+  }
+
+  @Test
+  void sweepSyncsTheFoldersFromWhichFilesHaveGone() throws IOException {
+    var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
+    var store = FileStore.scratch(folder.resolve("files"));
+    write(FileStore.scratch(store.setAsideFolder()), 1);
+    var sweeper = new Sweeper(catalog.at("a"), store, () -> {});
+
+    List<Path> synced =
+        Syncs.during(() -> sweeper.run(SweepTask.newBuilder().setPurge(true).build()));
+
+    assertFalse(Files.exists(store.setAsideFolder()));
+    assertTrue(synced.containsAll(List.of(store.folder(), folder)), synced.toString());
   }
 
   private static String write(FileStore store, int content) {

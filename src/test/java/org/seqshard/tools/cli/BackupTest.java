@@ -94,6 +94,27 @@ class BackupTest {
     }
   }
 
+  /** A link to itself fails a look-up as a failing disk does. */
+  @Test
+  void labelThatCannotBeLookedUpIsNotTakenForMissing() throws IOException {
+    Path backup = folder.resolve("backup");
+    Path label = backup.resolve("backup.json");
+    try (var cluster = new TestCluster(folder.resolve("own"), 1)) {
+      cluster.load(cohort.samples(0, 1));
+      assertEquals(ExitCode.OK, run(cluster, "backup", backup.toString()));
+      Set<String> files = soundFiles(backup);
+      cluster.load(cohort.samples(1, 2));
+      Files.delete(label);
+      Files.createSymbolicLink(label, label.getFileName());
+
+      assertEquals(ExitCode.BAD_REQUEST, run(cluster, "backup", backup.toString(), "--update"));
+      assertEquals(ExitCode.BAD_REQUEST, run(cluster, "backup", backup.toString()));
+
+      assertTrue(Files.isSymbolicLink(label));
+      assertEquals(files, soundFiles(backup));
+    }
+  }
+
   /** The node's folder is rolled back. With a damaged log too, its version leaps. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

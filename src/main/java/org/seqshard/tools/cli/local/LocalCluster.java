@@ -34,10 +34,16 @@ public final class LocalCluster implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private final ClusterFolder folder;
+  private final Duration untilNodeServes;
   private final FolderLock lock;
 
   public LocalCluster(ClusterFolder folder) throws IOException {
+    this(folder, STARTING);
+  }
+
+  LocalCluster(ClusterFolder folder, Duration untilNodeServes) throws IOException {
     this.folder = folder;
+    this.untilNodeServes = untilNodeServes;
     this.lock = new FolderLock(folder.path(), STARTING);
   }
 
@@ -188,7 +194,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static void await(
+  private void await(
       NodeProcess node,
       LocalLayout layout,
       Readiness readiness,
@@ -198,7 +204,7 @@ public final class LocalCluster implements AutoCloseable {
     URI url = layout.addresses(node.index()).url();
     boolean reached =
         Patience.await(
-            STARTING,
+            untilNodeServes,
             () -> stage.test(readiness, url) || node.running().isEmpty(),
             () -> migrates(readiness.client(), url));
     if (!reached || (!mayStop && node.running().isEmpty())) {

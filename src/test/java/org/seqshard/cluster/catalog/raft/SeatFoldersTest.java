@@ -54,6 +54,24 @@ class SeatFoldersTest {
   }
 
   @Test
+  void damagedSegmentMayHidePurgedRecords(@TempDir Path root) throws IOException {
+    Path segment = Files.createDirectories(root.resolve("1-1/group/current")).resolve("log_1-2");
+    try (var log =
+        new SegmentedRaftLogOutputStream(
+            segment.toFile(), false, 1 << 16, 1 << 10, ByteBuffer.allocate(1 << 12))) {
+      log.write(LogEntryProto.newBuilder().setTerm(1).setIndex(1).build());
+      log.write(LogEntryProto.newBuilder().setTerm(1).setIndex(2).build());
+    }
+    assertFalse(new SeatFolders(root).holdRecordsBefore(7));
+
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[SegmentedRaftLogFormat.getHeaderLength() + 2] ^= 2;
+    Files.write(segment, bytes);
+
+    assertTrue(new SeatFolders(root).holdRecordsBefore(7));
+  }
+
+  @Test
   void lookForPurgedRecordsMakesNoCopyOfTheCatalog(@TempDir Path root) throws IOException {
     var image = LedgerImage.newBuilder();
     image.getCatalogBuilder().getHeadBuilder().setVersion(7);
