@@ -43,8 +43,7 @@ record NodeProcess(ClusterFolder cluster, int index) {
   Optional<ProcessHandle> running() {
     try {
       String mark = mark() + " ";
-      return Optional.ofNullable(Longs.tryParse(Files.readString(pidFile()).strip()))
-          .flatMap(ProcessHandle::of)
+      return process(Files.readString(pidFile()))
           .filter(process -> process.info().commandLine().orElse("").contains(mark));
     } catch (NoSuchFileException _) {
       return Optional.empty();
@@ -73,8 +72,22 @@ record NodeProcess(ClusterFolder cluster, int index) {
     command.addAll(nodeArguments);
     Process shell = new ProcessBuilder(command).start();
     try (var pid = shell.getInputStream()) {
-      OwnerOnly.write(pidFile(), new String(pid.readAllBytes(), UTF_8));
+      remember(new String(pid.readAllBytes(), UTF_8));
     }
+  }
+
+  /** No command could find the node without its id, so it must not go on. */
+  private void remember(String pid) throws IOException {
+    try {
+      OwnerOnly.write(pidFile(), pid);
+    } catch (IOException e) {
+      process(pid).ifPresent(ProcessHandle::destroyForcibly);
+      throw e;
+    }
+  }
+
+  private static Optional<ProcessHandle> process(String pid) {
+    return Optional.ofNullable(Longs.tryParse(pid.strip())).flatMap(ProcessHandle::of);
   }
 
   private static List<String> jvmOptions(String kind) throws IOException {
