@@ -216,8 +216,10 @@ public final class Exchange {
     response.header(HeaderValues.create(name, value));
   }
 
+  /** Also after a cancellation, whose error would deny a change that has been made. */
   public void sendJson(Object value) throws IOException {
-    send("application/json", out -> out.write(Json.write(value)));
+    var stream = new ReplyStream(response, new Cancellation(), () -> {});
+    send("application/json", out -> out.write(Json.write(value)), stream);
   }
 
   public void send(String contentType, Body body) throws IOException {
@@ -226,7 +228,10 @@ public final class Exchange {
 
   /** Runs the action, which may wait or refuse, before the first byte of a long reply is sent. */
   public void send(String contentType, Body body, Runnable beforeStreaming) throws IOException {
-    var out = new ReplyStream(response, cancellation, beforeStreaming);
+    send(contentType, body, new ReplyStream(response, cancellation, beforeStreaming));
+  }
+
+  private void send(String contentType, Body body, ReplyStream out) throws IOException {
     reply = out;
     response.header(HeaderValues.create(HeaderNames.CONTENT_TYPE, contentType));
     body.writeTo(out);

@@ -46,7 +46,7 @@ public final class HttpService implements AutoCloseable {
   private final Chores chores = new Chores(Chores.STEADY_CLOCK);
   private boolean closed;
 
-  /** 0 until it has been opened. */
+  /** 0 until it is first to be open. */
   private int openedPort;
 
   /**
@@ -134,9 +134,15 @@ public final class HttpService implements AutoCloseable {
         : CONNECTIONS;
   }
 
-  /** Starts listening, unless that has been done or the service is closed. */
+  /**
+   * Starts listening, unless that has been done or the service is closed. If it throws, the port is
+   * opened once it is free.
+   */
   public synchronized void open() {
     if (!closed && !server.isRunning() && !server.start().isRunning()) {
+      // Helidon starts a server only once, even in vain.
+      openedPort = openedPort == 0 ? address.getPort() : openedPort;
+      server = serverAt.apply(openedPort);
       throw new SeqshardException(
           ErrorCode.UNAVAILABLE,
           "Cannot listen on %s:%d. Is the port in use?"

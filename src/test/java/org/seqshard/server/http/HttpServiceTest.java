@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -33,6 +34,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.TokenHash;
+import org.seqshard.tools.cli.local.Ports;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
 
@@ -45,6 +47,12 @@ class HttpServiceTest {
   private final CompletableFuture<ErrorCode> ending = new CompletableFuture<>();
 
   private void serve(Access access, Route.Handler handler) {
+    prepare(0, access, handler);
+    service.open();
+    client = new Client(List.of(URI.create("http://127.0.0.1:" + service.port())), "ann");
+  }
+
+  private void prepare(int port, Access access, Route.Handler handler) {
     Route.Handler observed =
         exchange -> {
           try {
@@ -58,13 +66,13 @@ class HttpServiceTest {
     service =
         new HttpService(
             new HttpService.Port(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, longestSilence),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                null,
+                longestSilence),
             List.of(Route.post("/it", access, observed), greeter.route()),
             bearer -> caller(greeter.token(bearer)),
             folder.resolve("audit.log"),
             new SimpleMeterRegistry());
-    service.open();
-    client = new Client(List.of(URI.create("http://127.0.0.1:" + service.port())), "ann");
   }
 
   private static Caller caller(String token) {
@@ -192,16 +200,7 @@ class HttpServiceTest {
     server.setAccessible(true);
     ((WebServer) server.get(service)).stop();
 
-    assertTrue(
-        Patience.await(
-            Duration.ofMinutes(1),
-            () -> {
-              try {
-                return client.send(Call.post("/it")).text().equals("[]");
-              } catch (SeqshardException _) {
-                return false;
-              }
-            }));
+    assertTrue(Patience.await(Duration.ofMinutes(1), () -> answers("[]")));
   }
 
   @Test
@@ -324,6 +323,40 @@ class HttpServiceTest {
     post("Authorization: Bearer ann\nContent-Length: 3\n", "sql").close();
 
     assertEquals(ErrorCode.CANCELLED, ending.join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CANCELLED", "UNAVAILABLE"})
+  void workThatIsDoneIsReportedThoughItWasCancelledMeanwhile(ErrorCode reason) {
+    serve(
+        Access.READER,
+        exchange -> {
+          exchange.cancellation().cancel(reason, "Too late.");
+          exchange.sendJson(List.of("made"));
+        });
+
+    assertEquals("[\"made\"]", client.send(Call.post("/it")).text());
+  }
+
+  @Test
+  void portThatWasTakenIsOpenedOnceItIsFree() throws IOException {
+    int port = Ports.freeBlock(1);
+    client = new Client(List.of(URI.create("http://127.0.0.1:" + port)), "ann");
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      prepare(port, Access.ANYONE, exchange -> exchange.sendJson(List.of()));
+      assertThrows(SeqshardException.class, service::open);
+      assertThrows(SeqshardException.class, service::open);
+    }
+
+    assertTrue(Patience.await(Duration.ofMinutes(1), () -> answers("[]")));
+  }
+
+  private boolean answers(String text) {
+    try {
+      return client.send(Call.post("/it")).text().equals(text);
+    } catch (SeqshardException _) {
+      return false;
+    }
   }
 
   @Test
