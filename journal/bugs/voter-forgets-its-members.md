@@ -4,7 +4,9 @@
 
 **Test:** `SeatTest.entriesThatReplaceADeposedLeadersStillSayWhoTheMembersAre`
 
-An independent model-run tester who kept a record under faults saw it once. After a restart of all nodes, two of them with emptied catalog folders, `status` said for 140 s that a voter had yet to get its vote back. We repeated such restarts on crowded cores, and met it in one round of about eighteen.
+An independent model-run tester who kept a record under faults saw it once. After a restart of all nodes, two of them with emptied catalog folders, `status` said for 140 s that a voter had yet to get its vote back. We repeated such restarts on crowded cores, and met it in one round of eighteen.
+
+An independent model-run tester of the operator's tools found it apart, in 6 of about 50 plain restarts on crowded cores, and traced the same cause from a heap dump. `restart` then never began, and `purge` always failed. A tester of the core met it too.
 
 **Wrong guesses.** We suspected the emptied folders, or the new line of `status` itself. Then a stack dump showed the leader inside a call to that voter, which looked like a hang and was chance. The three logs were the same byte for byte. The clue was the voter's `raft-meta`: term 2, and no vote in it. So a first leader had been deposed at once.
 

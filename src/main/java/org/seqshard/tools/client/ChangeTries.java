@@ -88,6 +88,13 @@ final class ChangeTries {
       Duration look = tried == 0 && nodes.size() > 1 ? SilenceWatch.SHORT : patience;
       long index =
           transport.send(node, Call.get("/v1/versions"), look).json(Versions.class).newestIndex();
+      if (index == 0) {
+        // It would ignore what it does not know, such as a token's hash, and report success.
+        throw new SeqshardException(
+            ErrorCode.CONFLICT,
+            node
+                + " runs an earlier release. Upgrade the nodes, or use that release's command line.");
+      }
       named = change.with("change_id", UUID.randomUUID()).with("since_index", index);
     }
     try {

@@ -81,6 +81,25 @@ class ClientTest {
     assertTrue(tries.getFirst().matches("change_id=.+&since_index=1"), tries::toString);
   }
 
+  @Test
+  void nodeOfAnEarlierReleaseIsSentNoChange() throws IOException {
+    HttpServer node = server();
+    var changes = new AtomicInteger();
+    node.createContext("/v1/versions", exchange -> reply(exchange, 200, "{\"index\": 7}"));
+    node.createContext(
+        "/v1/users", exchange -> reply(exchange, 200, "%d".formatted(changes.incrementAndGet())));
+
+    try (var client = new Client(List.of(url(node)), "token")) {
+      var refusal =
+          assertThrows(SeqshardException.class, () -> client.grant("admin", true, true, "new"));
+
+      assertTrue(refusal.getMessage().contains("earlier release"), refusal::getMessage);
+      assertEquals(0, changes.get());
+    } finally {
+      node.stop(0);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

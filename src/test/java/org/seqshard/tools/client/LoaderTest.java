@@ -133,7 +133,8 @@ class LoaderTest {
       case "/v1/uploads/track" ->
           replyUnless(trackFaults.poll(), exchange, new TrackReceipt("track", 1, 0));
       case "/v1/versions" ->
-          reply(exchange, 200, Map.of("versions", List.of(Map.of("version", 6))));
+          reply(
+              exchange, 200, Map.of("newest_index", 9, "versions", List.of(Map.of("version", 6))));
       case "/v1/changes" -> replyUnless(commitFaults.poll(), exchange, new Outcome(7, true));
       case "/v1/uploads/discard" -> {
         discarded.addAll(List.of(Json.readReply(body, String[].class)));
