@@ -13,3 +13,5 @@ Read in the code by an independent model-run tester of the operator's tools, and
 The same reader saw that deletions were not synced, so a power loss just after a purge could bring files back. The folders are synced now. `SweeperTest.sweepSyncsTheFoldersFromWhichFilesHaveGone` failed with either sync taken out.
 
 **A regression.** An independent model-run tester of the fixes made `uploads` a volume of its own. The start could not delete that folder itself, so it was noted as left over. Each `purge --verify` then emptied it, live uploads too, and every purge failed. A folder that is used again is no longer noted. `SweeperTest` covers only the new method, which a start need not call. `SmallDiskTest.checkOfAPurgeSparesUploadsThatHaveAVolumeOfTheirOwn` mounts such a volume without root, and failed with the fix taken out.
+
+**A regression of that.** The next tester had the disk refuse the deletion of an old upload during a start. Nothing was noted then, so `purge` and `--verify` passed beside a removed sample's genome. A start now deletes what is within `uploads`, one by one, and notes each that stays; their names are never used again. The tester proposed just that. It spares `lost+found`, which on a volume of its own would have failed every purge again. `SweeperTest.sweepFailsWhileStagedFilesCannotBeDeleted` has the case, and failed with the noting taken out.

@@ -89,7 +89,7 @@ public final class Loads implements AutoCloseable {
   /** Empties the scratch folder, which is for this object alone, as is "templates" beside it. */
   public Loads(Catalog catalog, Peers peers, FileStore store, Path scratch, FileCopy copy) {
     this.catalog = catalog;
-    var _ = Workspace.tryToDelete(scratch);
+    Workspace.deleteAllWithin(scratch);
     String self = catalog.self().getNode();
     var calls = new NodeCalls(catalog, peers);
     var clock = Chores.STEADY_CLOCK;

@@ -1,11 +1,14 @@
 package org.seqshard.ingest.transfer;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.seqshard.common.Disk;
+import org.seqshard.common.OwnerOnly;
 import org.seqshard.index.store.FileStore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,19 +25,23 @@ public record Workspace(FileStore store) implements AutoCloseable {
 
   /** What cannot be deleted now goes at the next purge, or the node's next start. */
   public static void delete(Path folder) {
-    if (!tryToDelete(folder)) {
+    try {
+      Disk.delete(folder);
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", folder, e.toString());
       UNDELETED.add(folder);
     }
   }
 
-  /** For a folder that will be used again, and so must never be deleted later. */
-  public static boolean tryToDelete(Path folder) {
+  /** Leaves the parent itself, which will be used again and so must never be deleted later. */
+  public static void deleteAllWithin(Path parent) {
     try {
-      Disk.delete(folder);
-      return true;
+      MoreFiles.listFiles(OwnerOnly.folder(parent)).stream()
+          // A volume of its own has this folder, which belongs to root.
+          .filter(child -> !child.endsWith("lost+found"))
+          .forEach(Workspace::delete);
     } catch (IOException e) {
-      LOG.warn("Cannot delete {}: {}", folder, e.toString());
-      return false;
+      throw new UncheckedIOException(e);
     }
   }
 

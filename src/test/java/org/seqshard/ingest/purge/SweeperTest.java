@@ -67,27 +67,33 @@ class SweeperTest {
   }
 
   /** Not even root can delete a file of /proc. */
-  @Test
-  void sweepFailsWhileStagedFilesCannotBeDeleted() throws IOException {
-    Path undeletable = Path.of("/proc/self");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sweepFailsWhileStagedFilesCannotBeDeleted(boolean atStart) throws IOException {
+    Path undeletable = Path.of("/proc/self/attr");
     assumeTrue(Files.exists(undeletable));
     var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
     var sweeper =
         new Sweeper(catalog.at("a"), FileStore.scratch(folder.resolve("files")), () -> {});
     Path uploads = Files.createSymbolicLink(folder.resolve("uploads"), undeletable);
     try {
-      assertFalse(Workspace.tryToDelete(uploads.resolve("comm")));
       assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
-      Workspace.delete(uploads.resolve("comm"));
+      if (atStart) {
+        Workspace.deleteAllWithin(uploads);
+      } else {
+        Workspace.delete(uploads.resolve("current"));
+      }
 
       assertThrows(UncheckedIOException.class, () -> sweeper.run(SweepTask.getDefaultInstance()));
     } finally {
       Files.delete(uploads);
     }
 
-    Path staged = Files.createDirectories(uploads.resolve("comm"));
+    Path staged = Files.createDirectories(uploads.resolve("current"));
+    Path later = Files.createDirectories(uploads.resolve("later"));
     assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
     assertFalse(Files.exists(staged));
+    assertTrue(Files.exists(later));
   }
 
   @Test
