@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -144,11 +146,10 @@ public final class SeatFolders {
   }
 
   private List<Path> folders() {
-    if (!Files.isDirectory(root)) {
-      return List.of();
-    }
     try (var paths = Files.list(root)) {
       return paths.filter(path -> path.getFileName().toString().matches("\\d+-\\d+")).toList();
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return List.of();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

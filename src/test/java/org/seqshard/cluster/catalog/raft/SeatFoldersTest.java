@@ -1,11 +1,13 @@
 package org.seqshard.cluster.catalog.raft;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.primitives.Bytes;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -51,6 +53,15 @@ class SeatFoldersTest {
     assertFalse(new SeatFolders(root).holdRecordsBefore(7));
 
     assertTrue(Files.exists(segment));
+  }
+
+  /** A link to itself fails a look-up as a failing disk does. */
+  @Test
+  void folderThatCannotBeLookedUpIsNotTakenForEmpty(@TempDir Path root) throws IOException {
+    Path seats = Files.createSymbolicLink(root.resolve("seats"), Path.of("seats"));
+
+    assertThrows(UncheckedIOException.class, new SeatFolders(seats)::best);
+    assertTrue(new SeatFolders(seats).holdRecordsBefore(7));
   }
 
   @Test
