@@ -7,8 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -45,8 +44,6 @@ public final class CatalogState {
 
   private static final int CACHED_DATASETS = 3;
 
-  private static final Interner<SampleRecord> RECORDS = Interners.newWeakInterner();
-
   private final CatalogHead head;
   private final ImmutableSortedMap<String, NodeRecord> nodes;
   private final Layout layout;
@@ -78,7 +75,8 @@ public final class CatalogState {
   record Samples(ImmutableList<SampleRecord> records, Cache<Long, Dataset> datasets) {
     static Samples of(List<SampleRecord> records) {
       var cache = Caffeine.newBuilder().maximumSize(CACHED_DATASETS).executor(Runnable::run);
-      return new Samples(ImmutableList.copyOf(shared(records)), cache.build());
+      return new Samples(
+          ImmutableList.copyOf(Lists.transform(records, SharedRecords::intern)), cache.build());
     }
   }
 
@@ -120,11 +118,6 @@ public final class CatalogState {
         ImmutableSortedMap.copyOf(Maps.uniqueIndex(image.getNodesList(), NodeRecord::getName)),
         Layout.of(image.getRangesList()),
         Samples.of(image.getSamplesList()));
-  }
-
-  /** Equal records that take no more heap. A start has several states, and room for about one. */
-  public static List<SampleRecord> shared(List<SampleRecord> records) {
-    return records.stream().map(RECORDS::intern).toList();
   }
 
   public CatalogImage toImage() {

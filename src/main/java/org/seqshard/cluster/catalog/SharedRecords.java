@@ -1,5 +1,7 @@
 package org.seqshard.cluster.catalog;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.AbstractParser;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -10,20 +12,26 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
-import java.util.List;
 import org.seqshard.wire.CatalogImage;
 import org.seqshard.wire.SampleRecord;
 
 /**
- * Keeps one copy of each attribute's name and value in the heap, however many samples, versions and
- * states have it. A start has several states, and room for about one.
+ * Keeps one copy of each record, and of each attribute's name and value, in the heap, however many
+ * samples, versions and states have it. A start has several states, and room for about one.
  */
 public final class SharedRecords {
+  private static final Interner<SampleRecord> RECORDS = Interners.newWeakInterner();
+
   private SharedRecords() {}
 
   /** An equal record that takes no more heap than it must. */
   public static SampleRecord of(SampleRecord record) {
-    return CatalogState.shared(List.of(toBuilder(record).build())).getFirst();
+    return intern(toBuilder(record).build());
+  }
+
+  /** For a record whose texts are shared already. */
+  static SampleRecord intern(SampleRecord record) {
+    return RECORDS.intern(record);
   }
 
   static SampleRecord.Builder toBuilder(SampleRecord record) {
