@@ -1,6 +1,6 @@
 # A cast that must fail passes `IS NOT NULL`, and is counted
 
-**State:** fixed
+**State:** partly fixed
 **Test:** `RefusalTest.mistakeIsExplained`
 
 **Found by.** An independent model-run tester of SQL, on real nodes.
@@ -13,4 +13,4 @@
 
 **Dropped on paper.** Typing every such cast as nullable would have refused `RANGE` frames and `lag` defaults that work today.
 
-**Not changed.** Other values whose result is known from their type are still not worked out, as SQL allows: a division under `IS NULL`, `x::int = x::int`, or a cast that a subquery selects and its reader only tests for NULL. PostgreSQL fails on the first two.
+**Left.** Other values whose test is decided by their type are still not worked out, as in 0.2.0: a division under `IS NULL`, `x::int = x::int`, or a cast that a subquery selects and its reader only tests for NULL. SQL allows that, but PostgreSQL fails. `RefusalTest.castThatASubQuerySelectsIsMadeForANullTest` is expected to fail.

@@ -68,3 +68,8 @@ It also fails for `a LEFT JOIN b ON a.k = b.k AND b.x::int > 1` and for `GROUP B
 
 - `joinGuardsItsOwnKey`. A key that is not hashed makes a join by sample and position compare all pairs of a sample. Doing so only after a failure would turn each true failure from a quick error into a possible timeout.
 - `caseGuardsASubQueryThatIsGivenOuterValues`. Such a subquery runs once for all outer rows, so a caught failure cannot be laid to one of them. Leaving the rows of other branches out of its outer values does not help, since a part that reads no outer value still runs. An `IN (SELECT …)` in a branch is such a subquery too.
+
+PostgreSQL 15 answers both queries on these few rows, and 0.2.0 fails on both, so neither is a regression. Two small tries were dropped:
+
+- Skipping `JOIN_PUSH_EXPRESSIONS` for a join that can fail changed nothing, since conversion has moved the key below the join already.
+- `TriedRel` around a correlated subquery could not be planned. It would have to run for each outer row.

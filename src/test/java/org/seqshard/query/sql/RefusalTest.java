@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
 import org.seqshard.tools.reference.Reference;
@@ -174,6 +175,14 @@ class RefusalTest {
       assertEquals(400, error.code().httpStatus());
       assertTrue(error.getMessage().contains(explanation), error.getMessage());
     }
+  }
+
+  @Test
+  @ExpectedToFail
+  void castThatASubQuerySelectsIsMadeForANullTest() {
+    mistakeIsExplained(
+        "SELECT count(*) FROM (SELECT chrom::int AS n FROM regions) r WHERE n IS NOT NULL",
+        "which is not an INTEGER");
   }
 
   @Test
