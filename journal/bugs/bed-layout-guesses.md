@@ -27,3 +27,7 @@ Every row is held to the reading: a later fraction is refused. Whole numbers are
 ## Before and after
 
 The script exits with 1 at `bdbe2ca` by its finder's runs, and with 0 with the fix. The test's cases were run against `bdbe2ca`, and fail there.
+
+## Row names beside `absent=skip`
+
+An independent model-run tester of the clients got row numbers past the guard with one row on a contig that the sample lacks, since every row had to name a known contig. One such row is now enough, and so is a first column of three or more numbers that all differ. The two new cases of `unclearFileIsRefused` failed before.

@@ -102,7 +102,7 @@ final class BedHeader {
     if (names.isEmpty()) {
       return;
     }
-    if (firstRows.stream().allMatch(row -> followsRowName(row, isContig))) {
+    if (haveRowNames(firstRows, isContig)) {
       throw new Refusal(
           "the rows have a cell more than the header, so the first may be a row's name or number."
               + " Save the table without them, as row.names=FALSE does in R and index=False in"
@@ -130,9 +130,16 @@ final class BedHeader {
     }
   }
 
-  private boolean followsRowName(List<String> row, Predicate<String> isContig) {
+  /** The sample may lack some of the rows' contigs, or all of the first rows'. */
+  private boolean haveRowNames(List<List<String>> rows, Predicate<String> isContig) {
+    long numbers = rows.stream().map(List::getFirst).filter(Fields::isDigits).distinct().count();
+    boolean numbered = numbers > 2 && numbers == rows.size();
+    return rows.stream().allMatch(this::mayFollowRowName)
+        && (numbered || rows.stream().anyMatch(row -> isContig.test(row.get(1))));
+  }
+
+  private boolean mayFollowRowName(List<String> row) {
     return row.size() > names.size()
-        && isContig.test(row.get(1))
         && Fields.isDigits(row.get(2))
         && Fields.isDigits(row.get(3))
         && Fields.position("start", row.get(2)) <= Fields.position("end", row.get(3));

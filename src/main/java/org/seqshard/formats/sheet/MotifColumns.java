@@ -109,7 +109,7 @@ record MotifColumns(int letters, int name) {
       return !settled && mostHold(rows, other, MotifColumns::looksLikeLetters);
     }
     return other != name
-        && !MOTIF.test(own)
+        && !(MOTIF.test(own) && name >= 0)
         && !holdsGenes(other, title, rows)
         && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell) && isNoWord(cell));
   }

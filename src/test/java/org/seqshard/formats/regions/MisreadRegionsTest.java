@@ -158,6 +158,12 @@ class MisreadRegionsTest {
             "a", "chr1|1|2|p\ntrack type=bedGraph\nchr1|1|2|3", "a:2: this line starts a bedGraph"),
         arguments("a", "\"chr\"|\"start\"|\"end\"\n\"1\"|2|100|400", "row.names=FALSE"),
         arguments("a", "|chr|start|end|name\n1|2|100|400|p", "index=False"),
+        arguments(
+            "a?absent=skip", "|chr|start|end|id\n0|1|100|200|a\n1|22|700|800|b", "index=False"),
+        arguments(
+            "a?absent=skip",
+            "chr|start|end|id\n1|22|30|40|a\n2|22|50|60|b\n3|22|70|80|c",
+            "row.names=FALSE"),
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
         arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:2: strand \"F\""),
         arguments("a", "chr1|1|2|a|0|0\n".repeat(300) + "chr1|1|2|b|0|-1.0", "a:301: strand"),

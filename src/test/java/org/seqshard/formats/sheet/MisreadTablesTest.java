@@ -49,6 +49,7 @@ class MisreadTablesTest {
         "id,sgRNA,gene~g1,GAATTCGA,ACADS",
         "id,sgRNA,target~g1,GAATTCGA,KRAS",
         "name,sequence,species~g1,GAATTCGA,human",
+        "id,motif,site~g1,GAATTCGA,TTGAATTCGATT",
         "g1 GAATTCGA",
         "# cut sites~name motif~g1  GAATTCGA",
         "# cut sites~>g1~GAAT TCGA~; checked"
@@ -92,6 +93,7 @@ class MisreadTablesTest {
         "name,primer,reverse~p,ACGTAC,GGTTAA -> both hold letters",
         "name,target,pam_seq~p,ACGTAC,TGG -> both hold letters",
         "motif,sequence~GATA,AGATAAGA~MYB,CAACTGCC -> both hold letters",
+        "motif,iupac~GATA,WGATAR~MYC,CACGTG -> both hold letters",
         "name,motif,motif~p,ACGTAC,GGTTAA -> both hold letters",
         "name,motif,sequence~p,ACGTOC,GGTTAA -> m:2: \"ACGTOC\" is not a motif",
         "name,sequence,target~g,ACGTACGTAA,GTACGTAC -> both hold letters",
