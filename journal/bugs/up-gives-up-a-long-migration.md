@@ -12,4 +12,4 @@ A suspicion from the code, which an independent model-run tester of the operator
 
 `PatienceTest` covers only the new way of waiting, and passed with the fix taken out of `up`. `LongMigrationTest` runs `up` beside a stand-in node, with no time in place of the five minutes. It failed without the fix, and also when `up` waited beside a second problem.
 
-A tester of the fix read that `up` would still give up if a migration goes on beside another problem, such as a missing third copy. That was not run.
+A tester of the fix read that `up` would still give up if a migration goes on beside another problem, such as a missing third copy. Repairs wait for the migration, so that problem would last as long as it does. `up` now overlooks it. `LongMigrationTest` showed it with a stand-in node; five real nodes of 0.1.0 already had three copies, and did not. Any other problem still ends the wait after five minutes, since it may stop the migration for good.

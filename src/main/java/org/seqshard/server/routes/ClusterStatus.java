@@ -34,6 +34,8 @@ public record ClusterStatus(
   public static final String MIGRATING =
       "No query is answered until the files of an earlier release are rewritten.";
 
+  private static final String LACKING = "Ranges that have yet to get all ";
+
   public record Node(
       String name,
       String url,
@@ -105,7 +107,7 @@ public record ClusterStatus(
             .filter(r -> r.available >= copies && r.replicas.size() < neededCopies)
             .count();
     if (lacking > 0) {
-      problems.add("Ranges that have yet to get all " + neededCopies + " copies: " + lacking + ".");
+      problems.add(LACKING + neededCopies + " copies: " + lacking + ".");
     }
     state.voters().stream()
         .filter(voter -> !state.nodes().containsKey(voter))
@@ -125,6 +127,14 @@ public record ClusterStatus(
         ranges,
         tasks,
         problems);
+  }
+
+  /** Whether nothing is wrong but the migration, and lacking copies, which wait for its end. */
+  public boolean onlyMigrates() {
+    return problems.stream()
+        .filter(problem -> !problem.startsWith(LACKING))
+        .toList()
+        .equals(List.of(MIGRATING));
   }
 
   static Range describe(org.seqshard.wire.Range range, Predicate<String> isUp) {

@@ -187,8 +187,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Whether the cluster is rewriting an earlier release's files, and nothing else is wrong. */
   private static boolean migrates(Client client, URI node) {
     try {
-      var status = client.send(node, Call.get("/v1/status")).json(ClusterStatus.class);
-      return status.problems().equals(List.of(ClusterStatus.MIGRATING));
+      return client.send(node, Call.get("/v1/status")).json(ClusterStatus.class).onlyMigrates();
     } catch (SeqshardException _) {
       return false;
     }

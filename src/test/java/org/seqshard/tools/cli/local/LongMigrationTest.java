@@ -42,6 +42,13 @@ class LongMigrationTest {
   }
 
   @Test
+  void upAlsoWaitsWhileCopiesLackThatAreMadeOnlyAfterTheMigration() throws IOException {
+    upBeside(List.of("Ranges that have yet to get all 3 copies: 7.", ClusterStatus.MIGRATING));
+
+    assertEquals(0, looksLeft.get());
+  }
+
+  @Test
   void upGivesUpAMigrationThatKeepsFailing() {
     var failure =
         assertThrows(
