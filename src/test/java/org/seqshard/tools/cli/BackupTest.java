@@ -18,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.seqshard.common.api.Versions;
 import org.seqshard.server.Node;
 import org.seqshard.server.TestCluster;
+import org.seqshard.tools.client.Call;
 import org.seqshard.tools.synth.Cohort;
 import org.seqshard.tools.synth.CohortSpec;
 import org.seqshard.upkeep.BackupFolder;
@@ -140,7 +142,9 @@ class BackupTest {
       assertTrue(leaps ? resumed > 1_000_000 : resumed == 1, "version " + resumed);
       own.load(cohort.samples(2, 3));
       if (leaps) {
-        assertEquals(ExitCode.OK, run(own, "versions", "--keep", "1"));
+        // Not the command, whose table would go past System.out into the test runner's channel.
+        Call keep = Call.post("/v1/versions/keep").with("count", 1);
+        assertEquals(1, own.client().administer(keep, Versions.class).keep());
       }
       assertEquals(resumed + 2, own.load(cohort.samples(3, 4)));
 
