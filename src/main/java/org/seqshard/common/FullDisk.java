@@ -20,6 +20,14 @@ public final class FullDisk {
         .anyMatch(cause -> WORDS.matcher(String.valueOf(cause.getMessage())).find());
   }
 
+  /** For work that another node, or a later try, may have room for. */
+  public static SeqshardException explained(Throwable failure) {
+    return new SeqshardException(
+        ErrorCode.UNAVAILABLE,
+        "A node's disk is full: " + Throwables.getRootCause(failure).getMessage() + ".",
+        failure);
+  }
+
   /** Ends a change that does not fit. Neither a node nor a client tries it again. */
   public static SeqshardException refusal(Throwable failure) {
     return new SeqshardException(

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.seqshard.common.ErrorCode;
+import org.seqshard.common.FullDisk;
 import org.seqshard.common.Json;
 import org.seqshard.common.SeqshardException;
 import org.slf4j.Logger;
@@ -47,8 +48,10 @@ public final class RpcErrors {
     if (trailers == null && !(failure instanceof StatusRuntimeException)) {
       // A full or failing disk is this node's trouble, and another node may do better.
       boolean disk = failure instanceof UncheckedIOException || failure instanceof IOException;
-      return new SeqshardException(
-          disk ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL, failure.toString(), failure);
+      return disk && FullDisk.caused(failure)
+          ? FullDisk.explained(failure)
+          : new SeqshardException(
+              disk ? ErrorCode.UNAVAILABLE : ErrorCode.INTERNAL, failure.toString(), failure);
     }
     byte[] json = trailers == null ? null : trailers.get(ERROR);
     if (json != null) {

@@ -36,10 +36,7 @@ final class Failures {
       }
     }
     if (FullDisk.caused(thrown)) {
-      return new SeqshardException(
-          ErrorCode.UNAVAILABLE,
-          "The node's disk is full: " + Throwables.getRootCause(thrown).getMessage() + ".",
-          thrown);
+      return FullDisk.explained(thrown);
     }
     LOG.error("A request failed unexpectedly.", thrown);
     return new SeqshardException(
