@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.formats.text.Lines;
 import org.seqshard.formats.text.Refusal;
@@ -15,6 +16,10 @@ final class RegionLines {
   private static final int ROWS_AHEAD = 200;
   private static final int CHARS_AHEAD = 1 << 20;
   private static final int FEWEST_GFF_TABS = 7;
+
+  /** In place of a contig, as after a failed look-up. Its row must not pass for a comment. */
+  private static final Pattern SPREADSHEET_ERROR =
+      Pattern.compile("#(?:N/A|NAME\\?|(?:REF|VALUE|NUM|NULL|SPILL|DIV/0)!)\t");
 
   private final Lines lines;
   private final Queue<String> ahead = new ArrayDeque<>();
@@ -27,7 +32,9 @@ final class RegionLines {
   }
 
   static boolean isRow(String line) {
-    return !line.isEmpty() && !line.startsWith("#") && !BedHeader.isTrackLine(line);
+    return line.startsWith("#")
+        ? SPREADSHEET_ERROR.matcher(line).lookingAt()
+        : !line.isEmpty() && !BedHeader.isTrackLine(line);
   }
 
   /** The line last taken, from 1. */

@@ -1,6 +1,8 @@
 package org.seqshard.formats.regions;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 import static org.seqshard.formats.Inputs.assertRefused;
 
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.Region;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.formats.Inputs;
 import org.seqshard.formats.text.InputFile;
 
@@ -64,6 +67,18 @@ class MisreadRegionsTest {
       })
   void gffAttributesAreReadOneByOne(String column, String attributes) throws IOException {
     assertEquals(attributes, read("a", GENE + column).getFirst().attributes().toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!"})
+  void rowWhoseContigIsASpreadsheetsErrorIsNoComment(String error) throws IOException {
+    String bed = "chr1|1|5\n%s|6|9\n".formatted(error);
+
+    var refusal = assertThrows(SeqshardException.class, () -> read("a.bed", bed));
+
+    assertTrue(refusal.getMessage().startsWith("a.bed:2: "), refusal::getMessage);
+    assertTrue(refusal.getMessage().contains(error), refusal::getMessage);
+    assertEquals("1-5", places("a.bed", "chr1|1|5\n%s marks a gap\n#chr1|6|9\n".formatted(error)));
   }
 
   @Test
