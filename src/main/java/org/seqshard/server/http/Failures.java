@@ -46,12 +46,14 @@ final class Failures {
   /** For requests that Helidon cannot read, and so hands to no route. */
   static DirectHandlers beforeRouting() {
     DirectHandler handler =
-        (_, _, status, _, _) -> {
+        (request, _, status, _, _) -> {
           var failure =
               status.code() == Status.BAD_REQUEST_400.code()
                   ? new SeqshardException(
                       ErrorCode.BAD_INPUT,
-                      "The request is not valid HTTP. Percent-encode characters such as | in a URL.")
+                      request.headers().contains(HeaderNames.CONTENT_ENCODING)
+                          ? "A body may have no Content-Encoding. Send it as it is, without that header."
+                          : "The request is not valid HTTP. Percent-encode characters such as | in a URL.")
                   : new SeqshardException(
                       ErrorCode.TOO_LARGE, "The URL or the headers are over their limit.");
           return DirectHandler.TransportResponse.builder()

@@ -147,6 +147,26 @@ class HttpServiceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "deflate", "identity"})
+  void encodedBodyIsRefusedWithTheCause(String encoding) throws IOException {
+    serve(Access.ANYONE, exchange -> exchange.sendJson(exchange.body().length));
+
+    String reply = replyOn(post("Content-Encoding: " + encoding + "\nContent-Length: 1\n", "x"));
+
+    assertTrue(reply.startsWith("HTTP/1.1 400"), reply);
+    assertTrue(reply.contains("BAD_INPUT") && reply.contains("Content-Encoding"), reply);
+  }
+
+  @Test
+  void requestThatIsNoHttpIsNotTakenForAnEncodedOne() throws IOException {
+    serve(Access.ANYONE, exchange -> exchange.sendJson(exchange.body().length));
+
+    String reply = replyOn(post("no header\n", ""));
+
+    assertTrue(reply.contains("not valid HTTP"), reply);
+  }
+
   @Test
   void clientThatIsIdleAfterASlowRequestIsDropped() throws IOException {
     longestSilence = Duration.ofMillis(100);
