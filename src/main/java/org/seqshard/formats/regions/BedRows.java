@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.Strand;
 import org.seqshard.formats.text.Refusal;
@@ -31,6 +32,10 @@ final class BedRows implements RowParser {
   private final boolean stranded;
   private final int width;
   private final boolean peaks;
+
+  /** The places of the name and score in which the first rows have only strands. */
+  private final int[] strandsOutOfPlace;
+
   private boolean mayBeStranded;
   private boolean mayBeGraph;
   private int leastWidth;
@@ -66,6 +71,10 @@ final class BedRows implements RowParser {
                         .anyMatch(
                             cell -> !isStrand(cell) && !UNKNOWN_STRAND.matcher(cell).matches())));
     this.mayBeStranded = sixth.stream().allMatch(BedRows::mayBeStrand);
+    this.strandsOutOfPlace =
+        header == null || sixth.contains("+") || sixth.contains("-")
+            ? new int[0]
+            : IntStream.of(3, 4).filter(column -> holdsStrands(rows, column)).toArray();
     if (header != null
         && rows.stream().allMatch(BedRows::hasValue)
         && rows.stream().anyMatch(row -> Fields.number(row.get(3)) != null)) {
@@ -74,6 +83,12 @@ final class BedRows implements RowParser {
         throw undeclaredGraph();
       }
     }
+  }
+
+  private static boolean holdsStrands(List<List<String>> rows, int column) {
+    List<String> cells = rows.stream().map(row -> cell(row, column)).toList();
+    return cells.stream().allMatch(BedRows::isStrand)
+        && (cells.contains("+") || cells.contains("-"));
   }
 
   private static boolean hasValue(List<String> row) {
@@ -98,6 +113,7 @@ final class BedRows implements RowParser {
     long start = Fields.signedPosition("start", cells.get(1));
     long end = Fields.signedPosition("end", cells.get(2));
     requireWidth(cells);
+    requireStrandInPlace(cells);
     mayBeGraph = mayBeGraph && hasValue(cells);
     if (mayBeGraph && !Fields.isDigits(cells.get(3)) && Fields.number(cells.get(3)) != null) {
       throw undeclaredGraph();
@@ -148,6 +164,18 @@ final class BedRows implements RowParser {
       throw new Refusal(
           "the row has %d columns, but the first has %d. Is a row cut short, or joined to the next?"
               .formatted(cells.size(), width));
+    }
+  }
+
+  /** Dashes alone may stand for missing values, so it takes a plus. */
+  private void requireStrandInPlace(List<String> cells) {
+    for (int column : strandsOutOfPlace) {
+      if (cell(cells, column).equals("+")) {
+        throw new Refusal(
+            ("column %d holds strands, but BED goes on with name, score and strand. Put them in"
+                    + " that order, or load the rows without strands with format=bed.")
+                .formatted(column + 1));
+      }
     }
   }
 

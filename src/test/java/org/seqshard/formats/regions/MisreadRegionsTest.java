@@ -81,6 +81,20 @@ class MisreadRegionsTest {
     assertEquals("1-5", places("a.bed", "chr1|1|5\n%s marks a gap\n#chr1|6|9\n".formatted(error)));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " -> ",
+      value = {
+        "a -> chr1|1|2|-|-~chr1|3|4|-|.",
+        "a -> chr1|1|2|+~chr1|3|4|gene",
+        "a -> chr1|1|2|+|+|+~chr1|3|4|-|-|-",
+        "a?format=bed -> chr1|1|2|+~chr1|3|4|-",
+        "a?format=bed4 -> chr1|1|2|a|+~chr1|3|4|b|-"
+      })
+  void signsThatLoseNoStrandUnaskedAreRead(String file, String rows) throws IOException {
+    assertEquals("1-2 3-4", places(file, rows.replace('~', '\n')));
+  }
+
   @Test
   void gffAttributeDoesNotHideTheColumnOfItsName() throws IOException {
     assertEquals(
@@ -179,6 +193,11 @@ class MisreadRegionsTest {
             "a?absent=skip",
             "chr|start|end|id\n1|22|30|40|a\n2|22|50|60|b\n3|22|70|80|c",
             "row.names=FALSE"),
+        arguments("a.bed", "chr1|1|2|+\nchr1|3|4|-", "a.bed:1: column 4 holds strands"),
+        arguments("a", "chr1|1|2|a|-\nchr1|3|4|b|.\nchr1|5|6|c|+", "a:3: column 5 holds strands"),
+        arguments("a", "chr1 1 2 + gene 7\nchr1 3 4 - other 8", "a:1: column 4 holds strands"),
+        arguments("a", "V1|V2|V3|V4|V5\nchr1|1|2|a|+", "a:2: column 5 holds strands"),
+        arguments("a", "chr1|1|2|a|-\n".repeat(300) + "chr1|1|2|b|+", "a:301: column 5 holds"),
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
         arguments("a", "chr1|1|2|a|0|NA\nchr1|1|2|b|0|F", "a:2: strand \"F\""),
         arguments("a", "chr1|1|2|a|0|0\n".repeat(300) + "chr1|1|2|b|0|-1.0", "a:301: strand"),
