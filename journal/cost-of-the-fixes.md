@@ -43,6 +43,18 @@ And once all budgets shared one room, which adds a lock to each lease of over 64
 | a satellite | 4.53, 5.20, 6.96 | 5.75, 6.60, 6.76 | 1.27 |
 | CPU seconds of the whole run | 256, 254, 264 | 247, 279, 253 | 0.99 |
 
+And after the last changes to the planner and to replies, with `437a0f6`. Each of our runs took more CPU time than any of 0.2.0's.
+
+| | 0.2.0 | `437a0f6` | medians |
+| --- | --- | --- | --- |
+| wait at 500 a second, p50, ms | 1.53, 1.50, 1.52 | 1.48, 1.72, 1.64 | 1.08 |
+| the same, p99 | 9.47, 9.02, 9.54 | 9.07, 9.96, 9.31 | 0.98 |
+| CPU ms, a single motif in promoters | 4.03, 4.26, 3.74 | 4.34, 4.59, 4.76 | 1.14 |
+| a repeat in promoters | 4.41, 5.23, 4.64 | 4.99, 5.89, 5.21 | 1.12 |
+| a repeat in genes | 9.00, 14.86, 10.56 | 10.21, 13.89, 16.49 | 1.32 |
+| a satellite | 5.96, 5.65, 5.03 | 5.20, 5.43, 4.86 | 0.92 |
+| CPU seconds of the whole run | 242, 236, 242 | 246, 257, 252 | 1.04 |
+
 An earlier comparison, with `a8e0080`, gave these CPU ms, again 0.2.0 first:
 
 | | 0.2.0 | `a8e0080` |
