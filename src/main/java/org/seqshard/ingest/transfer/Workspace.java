@@ -3,10 +3,12 @@ package org.seqshard.ingest.transfer;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.seqshard.common.Disk;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.index.store.FileStore;
@@ -16,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /** A scratch store with one owner, so that equal content never makes two owners share a file. */
 public record Workspace(FileStore store) implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+
+  /** What a file system keeps at its root, and lets nobody delete. */
+  private static final Pattern OF_A_VOLUME = Pattern.compile("lost\\+found|\\..*");
 
   private static final Set<Path> UNDELETED = ConcurrentHashMap.newKeySet();
 
@@ -36,9 +41,12 @@ public record Workspace(FileStore store) implements AutoCloseable {
   /** Leaves the parent itself, which will be used again and so must never be deleted later. */
   public static void deleteAllWithin(Path parent) {
     try {
+      if (Files.isSymbolicLink(parent)) {
+        // What it leads to may be another's.
+        Files.delete(parent);
+      }
       MoreFiles.listFiles(OwnerOnly.folder(parent)).stream()
-          // A volume of its own has this folder, which belongs to root.
-          .filter(child -> !child.endsWith("lost+found"))
+          .filter(child -> !OF_A_VOLUME.matcher(String.valueOf(child.getFileName())).matches())
           .forEach(Workspace::delete);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -70,12 +70,13 @@ class SweeperTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void sweepFailsWhileStagedFilesCannotBeDeleted(boolean atStart) throws IOException {
-    Path undeletable = Path.of("/proc/self/attr");
+    Path undeletable = Path.of("/proc/self");
     assumeTrue(Files.exists(undeletable));
     var catalog = new MemoryCatalog(LoadCluster.SETTINGS, List.of("a"));
     var sweeper =
         new Sweeper(catalog.at("a"), FileStore.scratch(folder.resolve("files")), () -> {});
-    Path uploads = Files.createSymbolicLink(folder.resolve("uploads"), undeletable);
+    Path link = Files.createSymbolicLink(folder.resolve("link"), undeletable);
+    Path uploads = link.resolve("attr");
     try {
       assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
       if (atStart) {
@@ -86,7 +87,7 @@ class SweeperTest {
 
       assertThrows(UncheckedIOException.class, () -> sweeper.run(SweepTask.getDefaultInstance()));
     } finally {
-      Files.delete(uploads);
+      Files.delete(link);
     }
 
     Path staged = Files.createDirectories(uploads.resolve("current"));
@@ -94,6 +95,17 @@ class SweeperTest {
     assertEquals(0, sweeper.run(SweepTask.getDefaultInstance()).getOldFiles());
     assertFalse(Files.exists(staged));
     assertTrue(Files.exists(later));
+  }
+
+  @Test
+  void startDeletesNothingBehindALinkInPlaceOfUploads() throws IOException {
+    Path others = Files.createDirectories(folder.resolve("scratch/others"));
+    Path uploads = Files.createSymbolicLink(folder.resolve("uploads"), others.getParent());
+
+    Workspace.deleteAllWithin(uploads);
+
+    assertTrue(Files.exists(others));
+    assertFalse(Files.isSymbolicLink(uploads));
   }
 
   @Test
