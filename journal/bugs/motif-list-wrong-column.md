@@ -31,3 +31,5 @@ The first column that fitted the first of a ranked list of header patterns won. 
 The script exits with 1 at `bdbe2ca` by its finder's runs, and with 0 with the fix. The test's cases were run against `bdbe2ca`, and fail there.
 
 **Names under `motif`.** An independent model-run tester of the clients had `GATA` and `MYC` searched from a list headed `motif,iupac`. A column `motif` won over any of an unknown title. It now does so only if another column holds the names. The new case of `unclearMotifListIsRefused` failed before.
+
+The next tester put a column `id` in front of that list, and its names were searched again: any column of names had settled the matter, where the manual asks for `name`. One rule now serves both kinds of rival. The case `id,motif,iupac` failed before. The case `id,motif,site`, which had asserted the gap, is now `name,motif,site`.

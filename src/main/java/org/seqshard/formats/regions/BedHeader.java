@@ -19,11 +19,15 @@ final class BedHeader {
   private static final Pattern UNNAMED =
       Pattern.compile("(?i)(?:[vxc]|col|column|field|var|unnamed:)[ _.]?\\d{1,2}");
 
-  /** Columns of MACS, GenomicRanges, MAF, ANNOVAR, GATK and BioMart, which all count from 1. */
+  /** Columns of MACS, GenomicRanges, MAF, ANNOVAR and GATK, which all count from 1. */
   private static final Pattern ONE_BASED =
       Pattern.compile(
-          "abs_summit|seqnames|start_position|ref alt|.*(?:1|one).?based.*|num_points_copy_ratio"
-              + "|chromosome.scaffold.name|chromosome_name|exon_chrom_start|.*start\\W\\Wbp\\W");
+          "abs_summit|seqnames|start_position|ref alt|.*(?:1|one).?based.*|num_points_copy_ratio");
+
+  /** So does BioMart, but its columns are also joined to BED. These are the first two. */
+  private static final Pattern BIOMART =
+      Pattern.compile(
+          "chromosome(?:.scaffold.|_)name\t(?!chromstart).*|.*\t(?:exon_chrom_start|.*start\\W\\Wbp\\W)");
 
   private static final Pattern GRAPH = Pattern.compile("(?i)bed.?graph|\\bbdg\\b");
   private static final Pattern VALUE = Pattern.compile(".*(value|cov|depth|signal|count).*");
@@ -110,6 +114,7 @@ final class BedHeader {
     }
     if (names.stream().anyMatch(ONE_BASED.asMatchPredicate())
         || (names.size() > 4 && ONE_BASED.matcher(names.get(3) + " " + names.get(4)).matches())
+        || BIOMART.matcher(names.get(0) + "\t" + names.get(1)).matches()
         || countsBothEnds(firstRows.getFirst())) {
       throw new Refusal(
           "the header shows a table that counts from 1, but BED counts from 0. Subtract 1 from"

@@ -100,16 +100,16 @@ record MotifColumns(int letters, int name) {
         || rows.stream().allMatch(row -> cell(row, other).equalsIgnoreCase(cell(row, letters)))) {
       return false;
     }
+    if (MOTIF.test(own)
+        && !MOTIF.test(title)
+        && name >= 0
+        && header.get(name).equalsIgnoreCase("name")) {
+      return false;
+    }
     if (OF_LETTERS.test(title)) {
-      boolean settled =
-          MOTIF.test(own)
-              && !MOTIF.test(title)
-              && name >= 0
-              && header.get(name).equalsIgnoreCase("name");
-      return !settled && mostHold(rows, other, MotifColumns::looksLikeLetters);
+      return mostHold(rows, other, MotifColumns::looksLikeLetters);
     }
     return other != name
-        && !(MOTIF.test(own) && name >= 0)
         && !holdsGenes(other, title, rows)
         && mostHold(rows, other, cell -> cell.length() > 3 && mayBeMotif(cell) && isNoWord(cell));
   }

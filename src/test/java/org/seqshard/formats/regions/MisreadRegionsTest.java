@@ -95,6 +95,16 @@ class MisreadRegionsTest {
     assertEquals("1-2 3-4", places(file, rows.replace('~', '\n')));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "#chrom|start|end|name|score|strand|Gene start (bp)|chromosome_name",
+        "#chromosome_name|chromStart|chromEnd|name|score|strand|a|b"
+      })
+  void titleOfBioMartSpeaksOnlyForThePositions(String header) throws IOException {
+    assertEquals("0-5", places("a", header + "\n1|0|5|p|0|+|7|1"));
+  }
+
   @Test
   void gffAttributeDoesNotHideTheColumnOfItsName() throws IOException {
     assertEquals(

@@ -49,7 +49,7 @@ class MisreadTablesTest {
         "id,sgRNA,gene~g1,GAATTCGA,ACADS",
         "id,sgRNA,target~g1,GAATTCGA,KRAS",
         "name,sequence,species~g1,GAATTCGA,human",
-        "id,motif,site~g1,GAATTCGA,TTGAATTCGATT",
+        "name,motif,site~g1,GAATTCGA,TTGAATTCGATT",
         "g1 GAATTCGA",
         "# cut sites~name motif~g1  GAATTCGA",
         "# cut sites~>g1~GAAT TCGA~; checked"
@@ -94,6 +94,7 @@ class MisreadTablesTest {
         "name,target,pam_seq~p,ACGTAC,TGG -> both hold letters",
         "motif,sequence~GATA,AGATAAGA~MYB,CAACTGCC -> both hold letters",
         "motif,iupac~GATA,WGATAR~MYC,CACGTG -> both hold letters",
+        "id,motif,iupac~1,GATA,WGATAR~2,MYC,CACGTG -> both hold letters",
         "name,motif,motif~p,ACGTAC,GGTTAA -> both hold letters",
         "name,motif,sequence~p,ACGTOC,GGTTAA -> m:2: \"ACGTOC\" is not a motif",
         "name,sequence,target~g,ACGTACGTAA,GTACGTAC -> both hold letters",
