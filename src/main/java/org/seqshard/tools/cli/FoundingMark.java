@@ -3,6 +3,7 @@ package org.seqshard.tools.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,12 +32,16 @@ final class FoundingMark {
 
   /** A secret is often kept where the node cannot write, and that must hold up no founding. */
   static Optional<FoundingMark> of(
-      @Nullable Path tokenFile, @Nullable Path secretFile, String node) {
-    return tokenFile != null
-        ? Optional.of(new FoundingMark(tokenFile, node))
-        : Optional.ofNullable(secretFile)
+      Path dir, @Nullable Path tokenFile, @Nullable Path secretFile, String node) {
+    Optional<FoundingMark> bySecret =
+        Optional.ofNullable(secretFile)
             .map(file -> new FoundingMark(file, node))
-            .filter(mark -> mark.exists() || mark.isWritable());
+            .filter(mark -> mark.exists() || mark.isWritable() || Files.notExists(secretFile));
+    Path folder = dir.toAbsolutePath().normalize();
+    return Stream.concat(
+            Stream.ofNullable(tokenFile).map(file -> new FoundingMark(file, node)),
+            bySecret.stream())
+        .min(Comparator.comparing(mark -> mark.file.normalize().startsWith(folder)));
   }
 
   private boolean isWritable() {

@@ -113,7 +113,7 @@ final class NodeCommand implements Callable<Integer> {
     logThroughSlf4j();
     Addresses addresses = addresses();
     Optional<FoundingMark> mark =
-        FoundingMark.of(tokenFile, secretFile, addresses.name())
+        FoundingMark.of(dir, tokenFile, secretFile, addresses.name())
             .filter(found -> create || found.exists());
     NodeSetup setup = setup(addresses, mark);
     Node node = Node.start(setup);
@@ -152,14 +152,14 @@ final class NodeCommand implements Callable<Integer> {
     if (Files.notExists(secret)) {
       requireFirstOfItsCluster(secret, toAsk);
     }
+    String shared = readOrMake(secret);
     Optional<Founding> founding = Optional.empty();
     if (create) {
       String token = readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")));
       boolean mayBeLeftOver = mark.filter(FoundingMark::mayHaveFounded).isPresent();
       founding = Optional.of(new Founding(settings.settings(), token, mayBeLeftOver));
     }
-    return new NodeSetup(
-        dir, addresses, zone, cacheBytes(), readOrMake(secret), toAsk, founding, recover);
+    return new NodeSetup(dir, addresses, zone, cacheBytes(), shared, toAsk, founding, recover);
   }
 
   /**
