@@ -10,6 +10,10 @@ An independent model-run tester who kept a record under faults found it, and rep
 
 **Fix.** The exception is gone: only a voter with a whole log counts. That case of the older test now expects a leap. Both tests failed before. The tester's script was lost with its machine, so the first test repeats its steps on real nodes in one process.
 
+**Only the segments.** An independent model-run tester of that fix deleted the two saved states and the log's segments, and kept its snapshots. That read as a whole log that ends early. Ratis keeps the last entry that changed the members in a file of its own, so a log that ends before that entry now counts as damaged. The first test has the case, which failed before.
+
+If a snapshot is newer than that entry, the deletion leaves the folder as it once truly was, like a rollback. No voter can notice that of itself, and the promises cover the rollback of one disk of three, not two. Counting every snapshot without a segment as damaged would make a crash during a restart leap.
+
 **Not chosen.** Our first idea was to keep the exception for a voter that still has its saved state. But that file lags behind the log by up to a second, so the newest versions could still be lost without a leap. A mark of "never admitted" would be exact, at the price of one more file to keep true.
 
 **Cost.** `--recover` with two of three voters leaps if one of them has just come back empty and has not caught up. A node no longer reports itself ready in that time.

@@ -195,7 +195,25 @@ public final class SeatFolders {
     }
     var replay = new Replay(snapshot.get());
     boolean whole = LogSegments.read(files(folder), replay::accept);
-    return replay.remains().setGeneration(generation(folder)).setLacksLog(!whole || replay.hasGap);
+    boolean cutShort = replay.last.getIndex() < membersIndex(folder);
+    return replay
+        .remains()
+        .setGeneration(generation(folder))
+        .setLacksLog(!whole || replay.hasGap || cutShort);
+  }
+
+  /** Ratis keeps the last entry that changed the members in a file of its own too. */
+  private static long membersIndex(Path folder) throws IOException {
+    for (Path file : files(folder)) {
+      if (file.endsWith("raft-meta.conf")) {
+        try {
+          return LogEntryProto.parseFrom(Files.readAllBytes(file)).getIndex();
+        } catch (IOException e) {
+          LOG.debug("The log is read without {}", file, e);
+        }
+      }
+    }
+    return 0;
   }
 
   /** Whether any snapshot or log may have a record of a sample from before this version. */

@@ -375,16 +375,22 @@ class OwnPastTest {
     }
   }
 
-  @Test
-  void versionThatOnlyDeletedLogsHadIsNotMadeAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"seats", "log_.*"})
+  void versionThatOnlyDeletedLogsHadIsNotMadeAgain(String deleted) throws IOException {
     try (var nodes = new Nodes(root, 3)) {
       nodes.commit(2);
       nodes.kill(2);
       nodes.commit(0);
       nodes.kill(0, 1);
       for (int node = 0; node < 2; node++) {
-        Disk.delete(nodes.folder(node).resolve("seats"));
-        Disk.delete(nodes.folder(node).resolve("state"));
+        try (var paths = Files.walk(nodes.folder(node))) {
+          for (Path path : paths.toList()) {
+            if (path.getFileName().toString().matches("state|" + deleted)) {
+              Disk.delete(path);
+            }
+          }
+        }
       }
       nodes.markFounding();
       nodes.start(nodes.all());
