@@ -28,4 +28,4 @@ A tester of that fix found two faults in it. A `--join` that named only the foun
 
 **Left.** With no seeds, no mark and every other node down, the node has the same disk, options and silence as a true cluster of one, which must start. It answers until another node calls. Two rolled-back voters that have only each other as seeds, and a fork that a new node has joined, are not noticed.
 
-That tester found the argument sound for the same disk, options and silence. A node writes nothing outside the paths that it is given, and a snapshot of the whole machine would take any mark back with it. A second tester pointed out that a `--secret-file` outside the folder is a place for a mark too. A founder without `--token-file` now leaves it there. A secret often lies where the node cannot write, so that holds up no founding, unlike with a token. The test has that case, which failed before. A tester of that showed two gaps, now closed with two cases of `FoundingMarkTest`: a secret in a folder that the first start has yet to make, and a token file inside the node's folder beside a secret outside. A founder that is later started without its `--token-file` is not told where its mark is.
+That tester found the argument sound for the same disk, options and silence. A node writes nothing outside the paths that it is given, and a snapshot of the whole machine would take any mark back with it. A second tester pointed out that a `--secret-file` outside the folder is a place for a mark too. A founder without `--token-file` now leaves it there. A secret often lies where the node cannot write, so that holds up no founding, unlike with a token. The test has that case, which failed before. A tester of that showed three gaps: a secret in a folder that the first start has yet to make, a token file inside the node's folder beside a secret outside, and a `--token-file` that is given only at the first start. We first chose the better of the two places, which left the third. A mark now lies in both. The tester's script failed before; `FoundingMarkTest.markIsFoundByEitherFileAlone` uses a method that the old code lacks.

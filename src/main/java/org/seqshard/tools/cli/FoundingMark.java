@@ -3,9 +3,7 @@ package org.seqshard.tools.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.CatalogState;
@@ -16,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Says that a node has founded a cluster, and lists the other voters, one a line. A folder that was
  * emptied or rolled back cannot tell that. A file of its token or its secret outside it outlasts
- * it, as the node's options do, so the mark lies beside that file.
+ * it, as the node's options do, so a mark lies beside each.
  */
 final class FoundingMark {
   private static final Logger LOG = LoggerFactory.getLogger(FoundingMark.class);
@@ -31,17 +29,13 @@ final class FoundingMark {
   }
 
   /** A secret is often kept where the node cannot write, and that must hold up no founding. */
-  static Optional<FoundingMark> of(
-      Path dir, @Nullable Path tokenFile, @Nullable Path secretFile, String node) {
-    Optional<FoundingMark> bySecret =
-        Optional.ofNullable(secretFile)
-            .map(file -> new FoundingMark(file, node))
-            .filter(mark -> mark.exists() || mark.isWritable() || Files.notExists(secretFile));
-    Path folder = dir.toAbsolutePath().normalize();
+  static Stream<FoundingMark> beside(
+      @Nullable Path tokenFile, @Nullable Path secretFile, String node) {
     return Stream.concat(
-            Stream.ofNullable(tokenFile).map(file -> new FoundingMark(file, node)),
-            bySecret.stream())
-        .min(Comparator.comparing(mark -> mark.file.normalize().startsWith(folder)));
+        Stream.ofNullable(tokenFile).map(file -> new FoundingMark(file, node)),
+        Stream.ofNullable(secretFile)
+            .map(file -> new FoundingMark(file, node))
+            .filter(mark -> mark.exists() || mark.isWritable() || Files.notExists(secretFile)));
   }
 
   private boolean isWritable() {

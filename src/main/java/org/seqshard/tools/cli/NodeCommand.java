@@ -112,18 +112,19 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     logThroughSlf4j();
     Addresses addresses = addresses();
-    Optional<FoundingMark> mark =
-        FoundingMark.of(dir, tokenFile, secretFile, addresses.name())
-            .filter(found -> create || found.exists());
-    NodeSetup setup = setup(addresses, mark);
+    List<FoundingMark> marks =
+        FoundingMark.beside(tokenFile, secretFile, addresses.name())
+            .filter(found -> create || found.exists())
+            .toList();
+    NodeSetup setup = setup(addresses, marks);
     Node node = Node.start(setup);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node)));
     // A start that fails before it knows a cluster has founded nothing.
-    mark.ifPresent(own -> node.catalog().onChange(_ -> own.make()));
+    marks.forEach(own -> node.catalog().onChange(_ -> own.make()));
     HungDisk.watch(dir, node.disk(), node::hangUp);
     var _ = node.restartNeeded().thenRun(() -> Runtime.getRuntime().halt(ExitCode.FAILED));
     node.join();
-    mark.ifPresent(own -> node.catalog().onChange(own::note));
+    marks.forEach(own -> node.catalog().onChange(own::note));
     LoggerFactory.getLogger(Node.class)
         .info("Node {} serves at {}", setup, setup.addresses().url());
     Thread.currentThread().join();
@@ -144,9 +145,12 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private NodeSetup setup(Addresses addresses, Optional<FoundingMark> mark) throws IOException {
+  private NodeSetup setup(Addresses addresses, List<FoundingMark> marks) throws IOException {
     seeds.forEach(NodeCommand::checkSeed);
-    List<String> toAsk = mark.map(own -> own.addedTo(seeds)).orElse(seeds);
+    List<String> toAsk = seeds;
+    for (FoundingMark mark : marks) {
+      toAsk = mark.addedTo(toAsk);
+    }
     Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
     // Not "!exists", which also holds if the disk fails.
     if (Files.notExists(secret)) {
@@ -156,7 +160,7 @@ final class NodeCommand implements Callable<Integer> {
     Optional<Founding> founding = Optional.empty();
     if (create) {
       String token = readOrMake(Objects.requireNonNullElse(tokenFile, dir.resolve("token")));
-      boolean mayBeLeftOver = mark.filter(FoundingMark::mayHaveFounded).isPresent();
+      boolean mayBeLeftOver = marks.stream().anyMatch(FoundingMark::mayHaveFounded);
       founding = Optional.of(new Founding(settings.settings(), token, mayBeLeftOver));
     }
     return new NodeSetup(dir, addresses, zone, cacheBytes(), shared, toAsk, founding, recover);

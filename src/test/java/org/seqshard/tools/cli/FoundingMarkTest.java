@@ -10,26 +10,21 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FoundingMarkTest {
   @ParameterizedTest
-  @CsvSource({
-    "token, secret, token",
-    "node/token, secret, secret",
-    "node/token, node/secret, node/token",
-    ", new/secret, new/secret"
-  })
-  void markLiesOutsideTheFolderIfItCan(
-      String token, String secret, String marked, @TempDir Path root) throws IOException {
-    Path dir = Files.createDirectory(root.resolve("node"));
-    Path tokenFile = token == null ? null : root.resolve(token);
+  @ValueSource(strings = {"secret", "new/secret"})
+  void markIsFoundByEitherFileAlone(String secretName, @TempDir Path root) throws IOException {
+    Path token = root.resolve("token");
+    Path secret = root.resolve(secretName);
 
-    var mark = FoundingMark.of(dir, tokenFile, root.resolve(secret), "db1:7401").orElseThrow();
+    var marks = FoundingMark.beside(token, secret, "db1:7401").toList();
     Files.createDirectories(root.resolve("new"));
-    mark.make();
+    marks.forEach(FoundingMark::make);
 
-    assertTrue(Files.exists(root.resolve(marked + ".founded-db1-7401")));
+    assertTrue(FoundingMark.beside(token, null, "db1:7401").anyMatch(FoundingMark::exists));
+    assertTrue(FoundingMark.beside(null, secret, "db1:7401").anyMatch(FoundingMark::exists));
   }
 
   @Test
