@@ -1,6 +1,8 @@
 package org.seqshard.upkeep;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.io.CountingInputStream;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -26,13 +28,17 @@ final class BackupStream {
 
   static BackupManifest readManifest(InputStream in) throws IOException {
     try {
-      var manifest =
-          SharedRecords.parser(BackupManifest.getDefaultInstance())
-              .parseDelimitedFrom(ByteStreams.limit(in, LARGEST_MANIFEST_BYTES));
-      if (manifest != null && manifest.getVersion() > 0 && manifest.hasSettings()) {
+      int first = in.read();
+      int length = first < 0 ? 0 : CodedInputStream.readRawVarint32(first, in);
+      // A parser takes an end between two fields for the message's.
+      var counted =
+          new CountingInputStream(
+              ByteStreams.limit(in, Math.clamp(length, 0, LARGEST_MANIFEST_BYTES)));
+      var manifest = SharedRecords.parser(BackupManifest.getDefaultInstance()).parseFrom(counted);
+      if (counted.getCount() == length && manifest.getVersion() > 0 && manifest.hasSettings()) {
         return manifest;
       }
-      throw new InvalidProtocolBufferException("no version or no settings");
+      throw new InvalidProtocolBufferException("cut short, or without a version or settings");
     } catch (InvalidProtocolBufferException e) {
       throw new SeqshardException(ErrorCode.BAD_INPUT, "This is not a seqshard backup.", e);
     }
