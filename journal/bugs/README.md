@@ -7,25 +7,24 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
-| [A version's number is used again after two voters lose their logs but keep their identities](deleted-logs-reuse-a-version.md) | see the entry |  |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
-| [A log of an unreleased build is replayed under the new bound on attributes](new-bound-replays-old-log.md) | see the entry | 0552a75 |
-| [Three rare valid queries are refused](rare-valid-queries-refused.md) | `StandardMeaningTest` | 19bb6c2 |
+| [A new node sets files aside for a leap that came before it](new-node-sets-files-aside.md) | `CleanUpTest` | cddc45e |
 | [Work that ended one node is sent to the next](work-that-ended-a-node-goes-to-the-next.md) | `ScatterPressureTest` | 932b15e |
 
 ## Partly fixed
 
 | bug | tests | commit |
 | --- | --- | --- |
-| [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js`, `ApiTest` | 6f3d3aa |
+| [A cast that must fail passes `IS NOT NULL`, and is counted](failed-cast-passes-null-test.md) | `RefusalTest` | 10b9131 |
 | [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | d256aca |
 | [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PostgresAgreesTest`, `PlannerTest` | 0e3aa42 |
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
 | [A node that wakes from sleep answers from the previous version](kb5-stopped-clock-reads-old-version.md) | `RawTimeTest`, `StoppedClockTest` | 07cf372 |
 | [A leftover `--create` founds a second cluster, and `--recover` uses a number again](kb6-recover-and-leftover-create.md) | `OwnPastTest`, `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
-| [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | d701fbf |
+| [A lone voter does not start again on a disk that another program has filled](lone-voter-on-a-full-disk.md) | `SmallDiskTest` | cddc45e |
 | [Tests that were loosened after failing runs](loosened-tests.md) | `BuildTest` | af8c9c9 |
+| [Another's large change gets an upload or a build refused as too large](passing-shortage-is-too-large.md) | `HeapRoomTest` | c1f46b2 |
 | [A founder that is rolled back to its time alone forks the catalog](rolled-back-founder.md) | `OwnPastTest`, `RegroupingTest`, `NodeCommandTest` | 07cf372 |
 
 ## No bug
@@ -33,6 +32,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 83b2c0f |
+| [A log of an unreleased build is replayed under the new bound on attributes](new-bound-replays-old-log.md) | `ReleasedRulesTest`, `StoredClusterTest` | 6e4bba9 |
 
 ## Not reproduced
 
@@ -53,8 +53,10 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`backup` fails once the samples' records pass 32 MiB](backup-fails-past-32-mib.md) | `CopiesTest` | dcfd46d |
 | [A backup breaks off when all sources of its present file are drained](backup-loses-its-sources-within-a-file.md) | `DrainedTransferTest` | bc10284 |
 | [Behind a load balancer the command line is told that its token is unknown](balancer-refuses-valid-token.md) | `CallersTest` | 736470b |
+| [`--format bed` leaves out a selected locus](bed-drops-a-selected-locus.md) | `OutputFormatTest` | c6bc37c |
 | [A bedGraph of whole numbers, or row names, move columns](bed-layout-guesses.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A BED's strands are dropped in silence](bed-strands-dropped.md) | `MisreadRegionsTest` | 7d8fb1c |
+| [A BioMart table loads with every start one base too high](biomart-export-loads-one-off.md) | `MisreadRegionsTest` | e91024b |
 | [A batch within the limits ends the node that builds it, and then the next](builds-are-in-no-budget.md) | `e2e/batches.test.js`, `BulkMemoryTest`, `HeapRoomTest`, `SlowExportTest` | e75920e |
 | [After a restart, a query's id cancels another query](cancel-hits-another-query.md) | `CallersTest` | 736470b |
 | [A cancelled query is sent again to the next URL](cancelled-query-runs-again.md) | `HttpServiceTest` | 736470b |
@@ -78,6 +80,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The census form lost its tracks, or changed the question](console-census-tracks-stale.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [The console cuts a pasted motif, and throws sound answers away](console-cuts-and-drops.md) | `e2e/console.test.js`, `e2e/console-tls.test.js` | 8b3b484 |
 | [A failed download read as if the answer on the screen were cut](console-download-error-blames-answer.md) | `e2e/console-tls.test.js` | 6f3d3aa |
+| [A download held other rows than the screen](console-download-has-other-rows.md) | `e2e/console-tls.test.js`, `ApiTest` | 98640a0 |
 | [A census and its link gave different plots](console-link-plots-otherwise.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [A plot changed values, and gave rows the same label](console-plot-changes-values.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [A proxy's error was shown as a JSON syntax error](console-proxy-error-unreadable.md) | `e2e/console-tls.test.js` | 6f3d3aa |
@@ -87,9 +90,11 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A search for `male` found the female samples](console-search-merges-tags.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [NULL looked like empty text, and attributes showed their escapes](console-values-not-as-they-are.md) | `e2e/console-tls.test.js` | 6f3d3aa |
 | [The console waited for a paused node with no word](console-waits-without-word.md) | `e2e/console-tls.test.js` | 6f3d3aa |
+| [A retag or a restore within the bounds on attributes ends a node](copies-of-attributes-end-a-node.md) | `SharedRecordsTest` | 89524ae |
 | [The best hit of an exact search is refused as a test of `mismatches`](correlated-best-hit-refused.md) | `StandardMeaningTest` | 0e3aa42 |
 | [A CSV row with an extra cell is misread](csv-row-with-extra-cell.md) | `MisreadTablesTest` | 5945cf6 |
 | [A cut `arrow` answer can read as whole](cut-arrow-looks-whole.md) | `OutputFormatTest` | 736470b |
+| [A backup that is cut after its settings restores as an empty cluster](cut-manifest-restores-as-empty.md) | `BackupStreamTest` | 3dff669 |
 | [A large load never commits if its builder is cut off again and again](cut-off-builder-throws-work-away.md) | `BuildTurnsTest` | 9a91f95 |
 | [A node that is cut off as it commits holds the command for over 45 s](cut-off-node-holds-a-change.md) | `ClientTest` | b7bb15d |
 | [A node that is cut off says that a valid token is unknown](cut-off-node-refuses-new-token.md) | `CallersTest` | 736470b |
@@ -97,6 +102,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The upgrade from 0.1.0 never ends with the stated room, if the cohort turns deep](deep-migration-stuck-with-stated-room.md) | `MigrationCrashTest` | 86367bc |
 | [A degenerate motif is taken for a name, and other lists are misread](degenerate-motif-taken-for-name.md) | `MisreadTablesTest` | 7d8fb1c |
 | [A list of degenerate motifs runs on past its timeout](degenerate-motifs-outlive-timeout.md) | `GatewayTest` | e45065b |
+| [A version's number is used again after two voters lose their logs but keep their identities](deleted-logs-reuse-a-version.md) | `OwnPastTest` | e9b4353 |
 | [A batch with dense tracks ends two of three nodes](dense-track-load-ends-nodes.md) | `DenseTrackTest` | dcfd46d |
 | [Slow uploads of draft assemblies end a node](displaced-uploads-end-a-node.md) | `BulkMemoryTest` | 843c7a5 |
 | [`drain` says "can be stopped" of a node that is serving a query](drain-forgets-work-it-serves.md) | `DrainTest` | bae57a6 |
@@ -111,14 +117,19 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A command waits without end on a connection that was dropped in silence](dropped-connection-hangs.md) | `ClientTest`, `ApiTest` | 2c62e23 |
 | [An empty `SEQSHARD_CA` fails the command line, and the R recipe prints no keys](empty-ca-and-keys-in-r.md) | `e2e/clients.test.js` | 43edd03 |
 | [A node that restarts with an empty folder fails other nodes' counts in the merge tree](empty-node-fails-merged-counts.md) | `ScatterPressureTest` | e45065b |
+| [A compressed body is refused with advice on URLs](encoded-body-blames-the-url.md) | `HttpServiceTest` | 7a90775 |
+| [Two regions' `attributes` are both equal and unequal](equal-attributes-compare-unequal.md) | `EqualAttributesTest` | dca76b3 |
 | [Commands exit with 2, "nothing changed", though their change was made](exit-2-though-made.md) | `ChangeOnceTest`, `LoaderTest`, `ChangeOrderTest` | 5e6d25f |
 | [`export` of an absent track looks like an empty one](export-absent-track-looks-empty.md) | `ExportTrackTest` | 736470b |
 | [`export --track` fails on a large track](export-track-too-large.md) | `ExportTrackTest` | 736470b |
+| [A port that was taken for a moment ends the node later](failed-bind-ends-a-later-start.md) | `HttpServiceTest` | 62db6ac |
 | [After a first start that failed, a founder waits for its seeds](failed-first-start-counts-as-a-founding.md) | `NodeCommandTest` | 83f5568 |
+| [A failed look-up of a voter's logs is taken for having none](failed-look-up-hides-the-logs.md) | `SeatFoldersTest` | 7422ed7 |
 | [A fault that passes stops a node for good](failed-look-up-stops-a-node-for-good.md) | `NodeCommandTest`, `FolderLockTest` | 8839f15 |
 | [A command whose result could not be written exits with 0](failed-output-exits-0.md) | `e2e/commands.test.js` | 736470b |
 | [A subquery with a cast scans once for each row of a `LIMIT`](failing-subquery-runs-for-each-row.md) | `PlannerTest` | 0e3aa42 |
 | [Nine fixes had no test](fixes-without-tests.md) | see the entry | 7694c9a |
+| [A load that fills the disks ends with the name of a Java exception](full-disk-shows-an-exception.md) | `RpcErrorsTest` | cdb22bf |
 | [A gene in several rows gets a promoter for each](gene-in-parts-gets-two-promoters.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A gene in numbered parts loses its promoter to another gene of its `ID`](gene-with-parts-swallows-another.md) | `MisreadRegionsTest` | b26ba96 |
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
@@ -137,6 +148,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [One slow node fails queries that a dead one would not](kb2-crawling-node.md) | `ScatterPressureTest`, `EffortTest` | e45065b |
 | [`load --dry-run` passes batches that `load` refuses](kb22-dry-run-passes-refused-batch.md) | `BatchLimitsTest` | afd7f7c |
 | [Replicas that are only busy give `RANGES_UNAVAILABLE`](kb7-busy-ranges-named-lost.md) | `ScatterPressureTest` | e45065b |
+| [A flood of new TLS connections fails other users' queries](kb8-flood-of-handshakes.md) | `HandshakeFloodTest` | f923880 |
 | [The only try of a change is told that nothing was changed](kl10-own-change-told-as-earlier.md) | `ChangeOrderTest` | 5e6d25f |
 | [A slow export of a fragmented genome holds up loads](kl8-slow-export-holds-up-loads.md) | `SlowExportTest` | c4f661a |
 | [A large alias file passes the dry run, and cannot be loaded](large-alias-file.md) | `BatchLimitsTest` | afd7f7c |
@@ -155,9 +167,9 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A deep cohort refuses the census of a repeat with 10 million hits a sample](local-seek-refuses-a-repeat.md) | `RepeatMemoryTest` | e45065b |
 | [`log10(1000)` is below 3](log10-of-1000-is-below-3.md) | `StandardMeaningTest` | 37f7338 |
 | [One or two voters wait at a restart for nodes that are gone for good](lone-voter-never-restarts.md) | `OwnPastTest`, `CatalogStateTest` | 8c4174f |
-| [A lone voter does not start again on a disk that another program has filled](lone-voter-on-a-full-disk.md) | `SmallDiskTest` | ffda38c |
 | [A restart without most of the logs uses a version's number again](lost-logs-reuse-a-version.md) | `OwnPastTest` | 8c4174f |
 | [A lost reply to `token add --replace` locks the only admin out](lost-reply-locks-out-admin.md) | `ChangeOnceTest` | 04e91ae |
+| [A change that was made is answered with an error](made-change-is-answered-with-an-error.md) | `HttpServiceTest` | 62db6ac |
 | [A repeated column takes the name that the query gave to another](made-up-name-takes-a-given-one.md) | `KnownAnswersTest` | 638464b |
 | [A million contigs with long names are refused](many-contigs-now-too-large.md) | `GenomeStagerTest` | b71c889 |
 | [A merge that spans a purge leaves a file after `purge` has exited with 0](merge-outlives-a-purge.md) | `SweeperTest` | 63a4356 |
@@ -171,6 +183,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A motif list drops a row whose motif has a degenerate letter](motif-list-drops-degenerate-row.md) | `MisreadTablesTest` | 5945cf6 |
 | [A motif list's wrong column is searched](motif-list-wrong-column.md) | `MisreadTablesTest` | 5945cf6 |
 | [A frame that is added to a named window is dropped](named-window-loses-frame.md) | `StandardMeaningTest` | 7c53c4d |
+| [The new command line locks the only admin out of a cluster that runs 0.2.0](new-command-line-locks-out-the-admin.md) | `ClientTest` | 89524ae |
 | [`NOT EXISTS` loses rows, and `DISTINCT` keeps some twice](not-exists-loses-rows.md) | `StandardMeaningTest` | 7c53c4d |
 | [`string_agg` leaves out a row whose separator is NULL](null-separator-drops-text.md) | `StandardMeaningTest` | 1b0408f |
 | [A `WITH` table that is read twice is held with all its columns](numbered-with-now-too-large.md) | `PlannerTest` | 0e3aa42 |
@@ -208,6 +221,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`queries` lists only a part, in silence](queries-lists-a-part.md) | `OutageTest` | f4da6a0 |
 | [Quoted cells in a VCF, GTF or GFF3 lose ends and names](quoted-cells-in-gff-and-vcf.md) | `MisreadRegionsTest` | 5945cf6 |
 | [The R recipe runs only the first line of a query](r-recipe-runs-first-line.md) | `e2e/clients.test.js` | 6941de8 |
+| [Rare valid queries are refused](rare-valid-queries-refused.md) | `StandardMeaningTest`, `RefusalTest` | ab9065e |
 | [Several spellings give a wrong answer in silence](rare-wrong-answers.md) | `StandardMeaningTest`, `RefusalTest` | 7c53c4d |
 | [The stricter readers lost promoters, and refused files that 0.2.0 read](readers-refuse-or-misread-after-their-fixes.md) | `MisreadRegionsTest`, `MisreadTablesTest` | 08de6cc |
 | [The Python and R recipes change values, and skip the TLS check](recipes-change-values.md) | `e2e/clients.test.js` | 736470b |
@@ -252,6 +266,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [Small breaks in `versions`, `restart`, `status --wait` and the upgrade](small-operator-commands.md) | `CatalogStateTest`, `e2e/commands.test.js` | e88a160 |
 | [A split or purge after a drain breaks a running backup or query](split-after-drain-breaks-running-work.md) | `GatewayTest` | 7c7f2fb |
 | [A shared VCF with `type=` loses calls or is refused](split-shared-vcf-type.md) | `MisreadTablesTest`, `MisreadRegionsTest` | 5945cf6 |
+| [A row whose contig is a spreadsheet's error is dropped as a comment](spreadsheet-error-passes-for-a-comment.md) | `MisreadRegionsTest` | 5af61dc |
 | [Items before `*`, over a join with USING, shift and lose columns](star-after-using-shifts-columns.md) | `StarsTest` | 233888e |
 | [`*` over a join gives one column the name of another](star-gives-a-column-anothers-name.md) | `StarsTest` | 233888e |
 | [A node that waits for its cluster logs stack traces](start-logs-stack-traces.md) | `ChoresTest` | 83f5568 |
@@ -259,11 +274,14 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`status` calls the cluster whole while a voter cannot vote](status-whole-beside-full-voter.md) | `VoterFaultsTest` | b60d6e0 |
 | [A stopped load is made after a later command, and undoes it](stopped-load-overrides-later-command.md) | `ChangeOrderTest`, `ChangeOnceTest` | 5e6d25f |
 | [`'same'` borrows the strand of another table](strand-borrowed-from-outer-table.md) | `RefusalTest` | 0e3aa42 |
+| [A subquery before `IN`, `ANY` or `ALL` is passed over by every rewrite](subquery-before-in-not-rewritten.md) | `StandardMeaningTest` | ab9065e |
+| [A correlated subquery in the `ON` of a `LATERAL` or an `UNNEST` is refused](subquery-in-on-of-lateral.md) | `StandardMeaningTest` | ab9065e |
 | [A subquery's conditions are taken to keep its outer row's loci apart](subquery-keeps-outer-loci-apart.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 0e3aa42 |
 | [SVLEN wins over END](svlen-overrides-end.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A listing of long values in the format `table` ends a node](table-listing-ends-node.md) | `OutputFormatTest` | dffa652 |
 | [Pairing tumours with their normals fails with "no sample NA"](tagged-spreads-over-join.md) | `StandardMeaningTest` | 7c53c4d |
 | [Censuses of a tandem repeat in 9,000 samples end the shards that hold it](tandem-repeat-censuses-end-shards.md) | `e2e/memory.test.js` | 5964ca8 |
+| [A test of late changes fails for one port in 138](test-fails-by-a-port.md) | `ApiTest`, `LateChangesTest` | 22c0fb0 |
 | [On two cores the catalog's tests use up the direct memory](tests-use-up-direct-memory-on-two-cores.md) | `OwnPastTest`, `VoterFaultsTest`, `RandomFaultsTest` | 73f11ff |
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
 | [A load that is too large gets the others in its build refused](too-large-load-fails-shared-build.md) | `ChangesTest` | 3d1d1df |
@@ -280,7 +298,8 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [One unreadable file blocks every update of a backup](unreadable-file-blocks-backup-update.md) | `BackupTest` | bc10284 |
 | [A file with an unreadable sector is never fetched again](unreadable-sector-never-repaired.md) | `FileStoreTest`, `ChoresTest` | dcfd46d |
 | [A file whose name could not be synced counts as a copy](unsynced-name-counts-as-durable.md) | `FileStoreTest` | dcfd46d |
-| [`up` fails after five minutes of a sound migration](up-gives-up-a-long-migration.md) | `PatienceTest` | ce91bc6 |
+| [`up` fails after five minutes of a sound migration](up-gives-up-a-long-migration.md) | `LongMigrationTest`, `PatienceTest` | ce91bc6 |
+| [`up` on a full disk leaves a node that `down` cannot stop](up-on-a-full-disk-loses-a-node.md) | `NodeProcessTest` | 19c0de4 |
 | [`up` on a node's folder overwrites the secret and the only token](up-overwrites-secret-and-token.md) | `e2e/commands.test.js` | e88a160 |
 | [`up --recover` gives up nodes that it has yet to start, or drops the flag](up-recover-loses-versions.md) | `LocalClusterTest` | b60d6e0 |
 | [`up --recover` recovers nothing if a node cannot start](up-recover-stops-at-a-dead-node.md) | `LocalClusterTest` | 74cc77f |
@@ -293,6 +312,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest`, `RefusalTest` | 8499ab2 |
 | [Valid queries fail](valid-queries-fail.md) | `StandardMeaningTest`, `PostgresAgreesTest` | 7c53c4d |
 | [`purge --verify` fails after the restore of a purged backup](verify-fails-after-restoring-a-purged-backup.md) | `SweeperTest` | 63a4356 |
+| [A voter forgets who the members are, and never counts itself admitted](voter-forgets-its-members.md) | `SeatTest` | 1d9acc1 |
 | [A voter that dies while it is admitted blocks every later admission](voter-killed-while-admitted-is-never-admitted.md) | `VoterFaultsTest` | 84c322d |
 | [The voters stay in the zone that started first](voters-in-one-zone.md) | `VoterFaultsTest` | 07cf372 |
 | [Listings whose clients wait end the gateway node](waiting-listings-exhaust-gateway-heap.md) | `ScatterPressureTest` | e45065b |
