@@ -259,6 +259,8 @@ class StandardMeaningTest {
           SELECT (SELECT x AS sample FROM (VALUES 'A', 'B') v(x) WHERE x >= sample GROUP BY sample ORDER BY sample DESC LIMIT 1) FROM samples a JOIN samples b USING (sample) => B; B
           SELECT sample, (SELECT count(*) FROM samples z, (VALUES 'A') v(x) JOIN (VALUES 1) u(m) ON x = sample) FROM samples a JOIN samples b USING (sample) => A 2; B 0
           SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 AND pam = 'AGG') FROM (VALUES 'AGG') g(pam) JOIN (VALUES 'AGG') h(pam) USING (pam) => 1
+          SELECT (SELECT count(*) FROM (VALUES 1) v(n) WHERE pam = 'NGG') FROM (VALUES 'NGG', 'NAG') g(pam) JOIN (VALUES 'NGG', 'NAG') h(pam) USING (pam) => 0; 1
+          SELECT (SELECT lower(pam)) FROM (VALUES ('ACGT', 'NGG')) g(sequence, pam) JOIN (VALUES 'NGG') h(pam) USING (pam) => ngg
           """)
   void subQueryReadsAColumnOfItsOuterUsing(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -273,6 +275,8 @@ class StandardMeaningTest {
           SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND mismatches <= 1 AND pam = right(sequence, 3)) FROM (VALUES 'GTG') g(pam) => 1
           SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND pam = 3) FROM (VALUES 3, 4) g(pam) => 0; 1
           SELECT count(*) FROM (VALUES ('ACGTA', 'GTG')) g(motif, pam) JOIN matches m ON m.motif = g.motif AND mismatches <= 1 AND pam = right(sequence, 3) => 1
+          SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND pam = true) FROM (VALUES true, false) g(pam) => 0; 1
+          SELECT (SELECT count(*) FROM matches WHERE motif = 'ACGTA' AND pam = 1 + 1) FROM (VALUES 2, 3) g(pam) => 0; 1
           """)
   void whatCannotBeAPamTestsTheColumn(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
@@ -306,6 +310,43 @@ class StandardMeaningTest {
           """)
   void formThatCalciteOverlooksIsAnswered(String query, String rows) {
     KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample, count(*)::int AS n FROM regions GROUP BY sample HAVING coalesce(n, 0) > 1 => A 3
+          SELECT DISTINCT CAST(count(*) AS INTEGER) AS n FROM regions GROUP BY sample HAVING n IS NOT NULL ORDER BY n => 1; 3
+          SELECT x::int AS n FROM (VALUES '1', '2') v(x) GROUP BY 1 HAVING n IS NOT NULL => 1; 2
+          SELECT x::int AS n FROM (VALUES '1', '2') v(x) GROUP BY ROLLUP(n) HAVING n IS NULL => null
+          SELECT x::int AS n FROM (VALUES '1', '2') v(x) GROUP BY n HAVING n IS NOT NULL UNION SELECT 3 => 1; 2; 3
+          SELECT (SELECT max(chrom_end) FROM regions)::int AS n FROM (VALUES '1', '2') v(x) GROUP BY x HAVING n IS NOT NULL => 30; 30
+          SELECT lag(n, 1, 0) OVER (ORDER BY n) FROM (SELECT x::int AS n FROM (VALUES '1', '2') v(x) QUALIFY n IS NOT NULL AND count(*) OVER () > 0) z => 0; 1
+          SELECT (count(*) OVER ())::int AS n FROM (VALUES '1', '2') v(x) QUALIFY n IS NOT NULL => 2; 2
+          SELECT lag(n, 1, 0) OVER (ORDER BY n) FROM (SELECT x::int AS n FROM (VALUES '1', '2') v(x) GROUP BY n, n IS NULL) z => 0; 1
+          SELECT lag(n, 1, 0) OVER (ORDER BY n) FROM (SELECT DISTINCT x::int AS n FROM (VALUES '1', '2') v(x) ORDER BY n IS NULL, 1 LIMIT 2) z => 0; 1
+          SELECT x::int AS n, count(x::int) OVER w, count(DISTINCT x::int) FROM (VALUES '1', '2') v(x) GROUP BY x WINDOW w AS (ORDER BY x::int) ORDER BY coalesce(n, 0) => 1 1 1; 2 2 1
+          """)
+  void nullTestOfAnAliasLeavesItsCastAlone(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @Test
+  @ExpectedToFail
+  void laterSubQueryOfHavingReadsAKey() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT sample FROM regions r GROUP BY sample HAVING (SELECT count(*) FROM regions x WHERE x.sample = r.sample) >= ALL (SELECT count(*) FROM regions GROUP BY sample)",
+        "A");
+  }
+
+  @Test
+  void subQueryBeforeAllReadsAKeyOfGroupsInAWith() {
+    KnownAnswersTest.assertBothModesGive(
+        "WITH r AS (SELECT sample FROM regions GROUP BY sample) SELECT sample FROM r WHERE (SELECT count(*) FROM regions x WHERE x.sample = r.sample) >= ALL (SELECT count(*) FROM regions GROUP BY sample)",
+        "A");
   }
 
   @Test

@@ -1,15 +1,15 @@
 package org.seqshard.query.sql.language;
 
 import java.util.Map;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.DelegatingScope;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -92,11 +92,12 @@ final class Pams extends SqlShuttle {
   }
 
   /** A PAM is a constant text. {@code pam = g.pam} is a try to give one, and not a tautology. */
-  private static boolean cannotBePam(SqlNode value) {
-    return value instanceof SqlNumericLiteral
-        || SqlUtil.isCallTo(value, Functions.INTEGER_SLOT)
-        || (Trees.all(value).anyMatch(SqlIdentifier.class::isInstance)
-            && Trees.all(value).noneMatch(Pams::isPam));
+  private boolean cannotBePam(SqlNode value) {
+    if (Trees.all(value).anyMatch(SqlIdentifier.class::isInstance)) {
+      return Trees.all(value).noneMatch(Pams::isPam);
+    }
+    RelDataType type = validator.deriveType(scope, value);
+    return SqlTypeUtil.isNumeric(type) || SqlTypeUtil.isBoolean(type);
   }
 
   /** How many scopes out the column's table is. */

@@ -48,16 +48,26 @@ final class SharedColumns {
     }
     List<ListScope> outer = outerTables(validator.getWhereScope(select));
     if (outer.stream().map(SharedColumns::fromOf).anyMatch(SharedColumns::hasUsing)) {
-      // A search's own PAM comes before an outer column.
       BareNames.replace(
           validator,
           select,
           false,
           (name, from) ->
-              new SharedColumns(validator, name).meanings(from).isEmpty() && !Pams.isPam(name)
+              new SharedColumns(validator, name).meanings(from).isEmpty()
+                      && !mayBePam(validator, name, from, outer)
                   ? inNearest(validator, outer, name)
                   : name);
     }
+  }
+
+  /** A search's own PAM comes before an outer column. */
+  private static boolean mayBePam(
+      Validator validator, SqlIdentifier name, @Nullable SqlNode from, List<ListScope> outer) {
+    Predicate<SqlValidatorNamespace> isSearch =
+        table -> table.fieldExists("sequence") && !table.fieldExists(name.getSimple());
+    return Pams.isPam(name)
+        && (!new SharedColumns(validator, name, isSearch).meanings(from).isEmpty()
+            || outer.stream().flatMap(tables -> tables.getChildren().stream()).anyMatch(isSearch));
   }
 
   /** The name with its table's, if the select's USING has made it that of one column. */

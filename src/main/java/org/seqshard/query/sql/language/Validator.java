@@ -141,7 +141,7 @@ final class Validator extends SqlValidatorImpl {
       checkStrands(scope, call);
     }
     if (expression instanceof SqlCall test && test.isA(NULL_TESTS)) {
-      test.getOperandList().forEach(this::keepCast);
+      keepCast(test);
     }
     if (expression instanceof SqlCall call && !takesALocus(call)) {
       for (SqlNode operand : call.getOperandList()) {
@@ -160,13 +160,21 @@ final class Validator extends SqlValidatorImpl {
     return type;
   }
 
-  /** Calcite would not make a cast that cannot be NULL just to test it, and so hide its failure. */
-  private void keepCast(SqlNode tested) {
-    if (tested instanceof SqlCall cast && cast.getKind() == SqlKind.CAST) {
+  /**
+   * Calcite would not make a cast that cannot be NULL just to test it, and so hide its failure. The
+   * test gets a copy, since an alias stands for the select list's own node.
+   */
+  private void keepCast(SqlCall test) {
+    for (int i = 0; i < test.operandCount(); i++) {
+      if (!(test.operand(i) instanceof SqlCall cast) || cast.getKind() != SqlKind.CAST) {
+        continue;
+      }
       RelDataType from = getValidatedNodeTypeIfKnown(cast.operand(0));
       RelDataType to = getValidatedNodeTypeIfKnown(cast);
-      if (from != null && to != null && Converter.canFail(from, to)) {
-        setValidatedNodeType(cast, typeFactory.createTypeWithNullability(to, true));
+      if (from != null && to != null && !to.isNullable() && Converter.canFail(from, to)) {
+        SqlCall copy = SqlNode.clone(cast);
+        setValidatedNodeType(copy, typeFactory.createTypeWithNullability(to, true));
+        test.setOperand(i, copy);
       }
     }
   }
