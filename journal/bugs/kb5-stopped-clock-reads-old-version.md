@@ -17,3 +17,5 @@ The manual admitted it. An independent model-run tester of durability stopped a 
 **Left.** If every clock stops, the node's memory and clocks after the stop are those of a run without one, in which it must answer from its lease. So no lease can be safe. Only a round to a majority for every query is, which would put all queries' load on five voters; that was not built. Jumps of the date are not used: a voter that took one for time passed would break its forecasts.
 
 An independent model-run tester checked the argument. It holds for leases, but overstates the other way's cost: queries could share rounds, batched at nodes and relays, at the price of a round trip each.
+
+A later tester stressed that this is impossible only for leases. Asking a majority for each batch of queries would close it. That was not built.

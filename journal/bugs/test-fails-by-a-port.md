@@ -11,3 +11,5 @@ The project's CI found it, after the test had passed in every earlier run. A cha
 **Fix.** The user's call now comes before the node's change, and after the others, whose slots are fixed. `LateChangesTest` requires what that order leaves out, with fixed names: a node's change refuses no call about a user.
 
 **Not chosen.** The slots are part of the released catalog's rules, so they stay.
+
+An independent model-run tester read the change and found it as strict, though the case of a node and a user is now checked below HTTP.
