@@ -9,6 +9,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
+| [A correlated subquery in `HAVING` cannot be planned unless it is the first](later-subquery-of-having.md) | `StandardMeaningTest` | 5d4d2ba |
 | [A new node sets files aside for a leap that came before it](new-node-sets-files-aside.md) | `CleanUpTest` | cddc45e |
 | [Work that ended one node is sent to the next](work-that-ended-a-node-goes-to-the-next.md) | `ScatterPressureTest` | 932b15e |
 
@@ -16,7 +17,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 
 | bug | tests | commit |
 | --- | --- | --- |
-| [A cast that must fail passes `IS NOT NULL`, and is counted](failed-cast-passes-null-test.md) | `RefusalTest` | 10b9131 |
+| [A cast that must fail passes `IS NOT NULL`, and is counted](failed-cast-passes-null-test.md) | `RefusalTest`, `StandardMeaningTest` | 10b9131 |
 | [A listing that has begun breaks when others fill the gateway's memory](full-memory-breaks-running-listing.md) | `MemoryBudgetTest`, `ScatterPressureTest` | d256aca |
 | [A condition that can fail is tried before the join that would guard it](join-guards-no-condition.md) | `StandardMeaningTest`, `PostgresAgreesTest`, `PlannerTest` | 0e3aa42 |
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
