@@ -12,4 +12,9 @@ import java.util.List;
  */
 public record Versions(int keep, int days, long index, long newestIndex, List<Version> versions) {
   public record Version(long version, String committed, List<String> pins) {}
+
+  /** Releases before 0.3.0 report no newest index. */
+  public boolean fromEarlierRelease() {
+    return newestIndex == 0;
+  }
 }

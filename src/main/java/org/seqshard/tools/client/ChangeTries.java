@@ -86,16 +86,15 @@ final class ChangeTries {
     Duration patience = nodes.size() == 1 ? SilenceWatch.LONGEST : SilenceWatch.LONG;
     if (named == null) {
       Duration look = tried == 0 && nodes.size() > 1 ? SilenceWatch.SHORT : patience;
-      long index =
-          transport.send(node, Call.get("/v1/versions"), look).json(Versions.class).newestIndex();
-      if (index == 0) {
+      Versions seen = transport.send(node, Call.get("/v1/versions"), look).json(Versions.class);
+      if (seen.fromEarlierRelease()) {
         // It would ignore what it does not know, such as a token's hash, and report success.
         throw new SeqshardException(
             ErrorCode.CONFLICT,
             node
                 + " runs an earlier release. Upgrade the nodes, or use that release's command line.");
       }
-      named = change.with("change_id", UUID.randomUUID()).with("since_index", index);
+      named = change.with("change_id", UUID.randomUUID()).with("since_index", seen.newestIndex());
     }
     try {
       return transport.send(node, named, patience, () -> isCutOff(node)).json(reply);

@@ -18,6 +18,7 @@ import org.seqshard.common.ErrorCode;
 import org.seqshard.common.OwnerOnly;
 import org.seqshard.common.Patience;
 import org.seqshard.common.SeqshardException;
+import org.seqshard.common.api.Versions;
 import org.seqshard.server.Addresses;
 import org.seqshard.server.FolderLock;
 import org.seqshard.server.routes.ClusterStatus;
@@ -266,17 +267,23 @@ public final class LocalCluster implements AutoCloseable {
     String token =
         spareToken != null && isRevoked(folder.token()) ? spareToken.strip() : folder.token();
     try (var client = new Client(layout.urls(), token)) {
+      awaitWhole(client);
+      if (client.settle(Call.get("/v1/versions"), Versions.class).fromEarlierRelease()) {
+        throw new SeqshardException(
+            ErrorCode.CONFLICT,
+            "The nodes run an earlier release, which this one cannot join. To upgrade them, take a"
+                + " backup, and run \"seqshard down\" and \"seqshard up\".");
+      }
       for (NodeProcess node : nodes(layout.nodes())) {
         if (node.running().isPresent()) {
-          awaitWhole(client);
           stop(List.of(node));
           Ports.requireFree(layout.addresses(node.index()).peerPort());
           start(node, layout, List.of());
           await(node, layout, new Readiness(client), Readiness::serves, false);
           afterEach.accept(node.index());
+          awaitWhole(client);
         }
       }
-      awaitWhole(client);
     }
   }
 

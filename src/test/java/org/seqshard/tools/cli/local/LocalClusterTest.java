@@ -1,12 +1,18 @@
 package org.seqshard.tools.cli.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,8 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.seqshard.common.ChildJvm;
 import org.seqshard.common.Disk;
+import org.seqshard.common.Json;
+import org.seqshard.common.SeqshardException;
 import org.seqshard.tools.cli.Main;
 import org.seqshard.tools.client.Client;
+import org.seqshard.tools.client.MockNode;
 
 class LocalClusterTest {
   @TempDir Path home;
@@ -33,6 +42,31 @@ class LocalClusterTest {
   private static void down(Path dir) throws IOException {
     try (var cluster = new LocalCluster(new ClusterFolder(dir))) {
       cluster.down();
+    }
+  }
+
+  @Test
+  void restartRefusesNodesOfAnEarlierRelease(@TempDir Path dir) throws IOException {
+    var old = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    old.createContext(
+        "/v1/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(Json.write(Map.of("index", 7, "problems", List.of())));
+          }
+        });
+    MockNode.greeting(old).start();
+    var folder = new ClusterFolder(dir);
+    folder.save(new LocalLayout(old.getAddress().getPort(), List.of(1), true));
+    Files.writeString(folder.tokenFile(), "token");
+
+    try (var cluster = new LocalCluster(folder)) {
+      var refusal = assertThrows(SeqshardException.class, () -> cluster.restart(null, _ -> {}));
+
+      assertTrue(refusal.getMessage().contains("seqshard down"), refusal::getMessage);
+    } finally {
+      old.stop(0);
     }
   }
 
