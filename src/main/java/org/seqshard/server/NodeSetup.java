@@ -22,9 +22,13 @@ public record NodeSetup(
     Optional<NodeConfig.Founding> founding,
     boolean recover) {
 
+  public static Path catalogIn(Path folder) {
+    return folder.resolve("catalog");
+  }
+
   NodeConfig catalogConfig() {
     return new NodeConfig(
-        folder.resolve("catalog"),
+        catalogIn(folder),
         addresses.name(),
         addresses.url().toString(),
         zone,

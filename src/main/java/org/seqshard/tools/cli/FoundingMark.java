@@ -51,13 +51,13 @@ final class FoundingMark {
     return exists() || !isWritable();
   }
 
-  /** The given seeds may be none, or the founder alone. */
-  List<String> addedTo(List<String> seeds) {
+  /** The voters to ask besides the given seeds, which may be none, or the founder alone. */
+  List<String> besides(List<String> seeds) {
     List<String> more = voters().stream().filter(voter -> !seeds.contains(voter)).toList();
     if (!more.isEmpty()) {
       LOG.info("This node also asks {}. If they are gone for good, delete {}.", more, file);
     }
-    return Stream.concat(seeds.stream(), more.stream()).toList();
+    return more;
   }
 
   /** A sound folder needs no mark, so one that cannot be read stops no start. */
@@ -75,6 +75,10 @@ final class FoundingMark {
     if (written == null && !exists()) {
       write(List.of());
     }
+  }
+
+  synchronized void forgetVoters() {
+    write(List.of());
   }
 
   /** The state must not be one that only the folder has told of. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.cluster.catalog.Tokens;
 import org.seqshard.cluster.catalog.node.NodeConfig.Founding;
@@ -147,10 +148,16 @@ final class NodeCommand implements Callable<Integer> {
 
   private NodeSetup setup(Addresses addresses, List<FoundingMark> marks) throws IOException {
     seeds.forEach(NodeCommand::checkSeed);
-    List<String> toAsk = seeds;
-    for (FoundingMark mark : marks) {
-      toAsk = mark.addedTo(toAsk);
+    // Such a node can found nothing and has nothing to serve, and may be meant for another cluster.
+    if (!create
+        && Files.notExists(NodeSetup.catalogIn(dir))
+        && seeds.stream().anyMatch(seed -> !seed.equals(addresses.name()))) {
+      marks.forEach(FoundingMark::forgetVoters);
     }
+    List<String> toAsk =
+        Stream.concat(seeds.stream(), marks.stream().flatMap(mark -> mark.besides(seeds).stream()))
+            .distinct()
+            .toList();
     Path secret = Objects.requireNonNullElse(secretFile, dir.resolve("secret"));
     // Not "!exists", which also holds if the disk fails.
     if (Files.notExists(secret)) {

@@ -33,6 +33,6 @@ class FoundingMarkTest {
 
     var mark = new FoundingMark(folder.resolve("token"), "db1:7401");
 
-    assertEquals(List.of("db2:7401"), mark.addedTo(List.of("db2:7401")));
+    assertEquals(List.of(), mark.besides(List.of("db2:7401")));
   }
 }

@@ -108,6 +108,27 @@ class NodeCommandTest {
     firstLine(again, SERVES);
   }
 
+  @Test
+  void emptyNodeThatIsToldWhomToJoinDoesNotAskTheVotersOfItsMark(@TempDir Path folder)
+      throws IOException {
+    int port = Ports.freeBlock(6);
+    String oldVoter = "127.0.0.1:" + (port + 3);
+    String told = "127.0.0.1:" + (port + 5);
+    Path secret = Files.writeString(folder.resolve("secret"), "s".repeat(40));
+    Files.writeString(folder.resolve("secret.founded-127.0.0.1-" + (port + 1)), oldVoter);
+
+    Process node =
+        start(
+            folder,
+            "--dir=" + folder.resolve("node"),
+            "--port=" + port,
+            "--secret-file=" + secret,
+            "--join=" + told);
+
+    String said = firstLine(node, oldVoter + "|WARN.*" + told);
+    assertFalse(said.contains(oldVoter), said);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--host=db_1", "--join=db_1:7401"})
   void nameThatNoUrlCanHoldIsRefusedBeforeAnythingIsMade(String option, @TempDir Path folder) {

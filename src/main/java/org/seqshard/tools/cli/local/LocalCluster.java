@@ -21,6 +21,7 @@ import org.seqshard.common.SeqshardException;
 import org.seqshard.common.api.Versions;
 import org.seqshard.server.Addresses;
 import org.seqshard.server.FolderLock;
+import org.seqshard.server.NodeSetup;
 import org.seqshard.server.routes.ClusterStatus;
 import org.seqshard.tools.client.Call;
 import org.seqshard.tools.client.Client;
@@ -129,7 +130,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private LocalLayout prepare(int count, @Nullable Integer port) throws IOException {
-    if (!folder.exists() && Files.exists(folder.path().resolve("catalog"))) {
+    if (!folder.exists() && Files.exists(NodeSetup.catalogIn(folder.path()))) {
       throw new SeqshardException(
           ErrorCode.BAD_INPUT,
           "%s is one node's folder. Start it with \"seqshard node --dir\", or give up another folder."
