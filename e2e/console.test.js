@@ -174,7 +174,7 @@ test("an old version is shown as old, and an admin can pin it", async () => {
   const { stdout, stderr } = await run(launcher, ["versions", "--days", "45"]);
   assert.match(stdout, /^1\t20\S+\tlink-1$/m);
   assert.match(stderr, /newest 10, those of the last 45 days/);
-  const kept = await run(launcher, ["versions", "--keep", "12"]);
+  const kept = await run(launcher, ["versions", "--keep", "12", "--days", "45"]);
   assert.match(kept.stderr, /newest 12, those of the last 45 days/);
 
   await page.getByRole("link", { name: "Run on version 2" }).click();
