@@ -26,10 +26,11 @@ rehearse() {
   rm -rf "$work"
 }
 
-# Prints the folder of this JDK's caches, and makes them first if asked to and able.
+# Prints the folder of the caches for this JDK and build, and makes them first if asked to and able.
+# Some JVMs do not check a cache against the jars, and would run another build's classes from it.
 aot_caches() {
   local app=$1 wanted=$2 caches
-  caches=$app/aot-$(cksum <"$JAVA_HOME/release" | tr ' ' -)
+  caches=$app/aot-$(cat "$JAVA_HOME/release" "$app/seqshard.jar" | cksum | tr ' ' -)
   if [[ ! -d $caches && $wanted == on && -w $app ]]; then
     rehearse "$app" "$caches"
   elif [[ -d $caches && $wanted == on ]]; then
