@@ -87,7 +87,7 @@ class ChangeOrderTest {
   @Test
   void loadCommitsThoughAnotherLoadsSomeOfItsSamplesFirst() {
     Change longer = cluster.upload(COHORT.samples(0, 4));
-    var seen = Optional.of(cluster.catalog.state().index());
+    var seen = seenNow();
     cluster.commit(cluster.upload(COHORT.samples(0, 3)));
 
     assertEquals(new Outcome(3, true), builder.loads.commit(longer, builder.open(seen)));
@@ -157,7 +157,7 @@ class ChangeOrderTest {
     var retag = new Change.Sample(Cohort.name(0), null, List.of("a"), null, null);
     edit(retag);
     note("one", 1);
-    var seen = Optional.of(cluster.catalog.state().index());
+    var seen = seenNow();
     Consumer<Change.Sample> late =
         sample ->
             builder.loads.commit(new Change(List.of(sample), false, null), builder.open(seen));
@@ -172,6 +172,95 @@ class ChangeOrderTest {
     assertRefused(ErrorCode.UNAVAILABLE, () -> late.accept(setting.apply("one")));
     late.accept(setting.apply("two"));
     assertTrue(cluster.catalog.state().dataset().sample(Cohort.name(0)).containsAttributes("two"));
+  }
+
+  @Test
+  void newTrackCommitsItsFirstBuildThoughItsSampleIsEditedMeanwhile() {
+    note("old", 1);
+    Change amend = newTrack();
+    onceDuringBuild(
+        () -> {
+          edit(tagged("a"));
+          note("new", 1);
+          note("old", 2);
+          edit(new Change.Sample(Cohort.name(0), null, List.of("b"), Map.of("old", "3"), null));
+        });
+
+    assertEquals(new Outcome(7, true), builder.loads.commit(amend, builder.open(seenNow())));
+
+    var stored = cluster.catalog.state().dataset().sample(Cohort.name(0));
+    assertTrue(stored.containsTracks("t") && stored.containsAttributes("new"));
+    assertEquals(List.of("b"), stored.getTagsList());
+    assertEquals("3", stored.getAttributesOrThrow("old"));
+  }
+
+  @Test
+  void newAttributeUndoesNoEditThatComesJustBeforeItsCommit() {
+    var adding = new Change.Sample(Cohort.name(0), null, null, Map.of("one", "late"), null);
+    cluster.catalog.beforeSubmit =
+        _ -> {
+          cluster.catalog.beforeSubmit = _ -> {};
+          note("one", 1);
+        };
+
+    assertRefused(
+        ErrorCode.UNAVAILABLE,
+        () ->
+            builder.loads.commit(
+                new Change(List.of(adding), false, null), builder.open(seenNow())));
+
+    assertEquals(
+        "x", cluster.catalog.state().dataset().sample(Cohort.name(0)).getAttributesOrThrow("one"));
+  }
+
+  @Test
+  void versionGuardsANewTrackAgainstAnyEdit() {
+    Change amend = newTrack();
+    onceDuringBuild(() -> edit(tagged("a")));
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> cluster.commit(amend, 1));
+  }
+
+  @Test
+  void lateTrackYieldsToAReplacementThatSaysWhatTheSampleHas() {
+    Change amend = newTrack();
+    var seen = seenNow();
+    Change.Sample whole = cluster.upload(COHORT.samples(0, 1)).samples().getFirst();
+    var retagged =
+        new Change.Sample(
+            whole.name(), whole.genome(), List.of("a"), whole.attributes(), whole.tracks());
+    cluster.commit(new Change(List.of(retagged), true, null));
+
+    assertRefused(ErrorCode.UNAVAILABLE, () -> builder.loads.commit(amend, builder.open(seen)));
+  }
+
+  @Test
+  void lateChangeYieldsToTheEditsThatItWouldUndo() {
+    note("one", 1);
+    var seen = seenNow();
+    Consumer<Change> late = change -> builder.loads.commit(change, builder.open(seen));
+    Function<String, Change> setting =
+        value ->
+            new Change(
+                List.of(new Change.Sample(Cohort.name(0), null, null, Map.of("one", value), null)),
+                false,
+                null);
+    var removal = new Change(null, false, List.of(Cohort.name(0)));
+
+    edit(tagged("a"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> late.accept(removal));
+    assertRefused(
+        ErrorCode.UNAVAILABLE, () -> late.accept(new Change(List.of(tagged("b")), false, null)));
+    late.accept(setting.apply("first"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> late.accept(setting.apply("second")));
+  }
+
+  @Test
+  void loadThatRepeatsASampleYieldsToARetagJustBeforeItsCommit() {
+    Change load = cluster.upload(COHORT.samples(0, 3));
+    var _ = retagBefore(command -> command.getCommitVersion().getBuild() != 0);
+
+    assertRefused(ErrorCode.CONFLICT, () -> builder.loads.commit(load, builder.open(seenNow())));
   }
 
   @Test
@@ -208,7 +297,7 @@ class ChangeOrderTest {
   @Test
   void purgeCommitsItsFirstBuildThoughASampleIsRetaggedMeanwhile() {
     remove(1);
-    var seen = Optional.of(cluster.catalog.state().index());
+    var seen = seenNow();
     AtomicInteger tries = retagBefore(command -> command.getCommitVersion().getPurge());
 
     assertEquals(List.of(0L, 1L, 2L, 3L), builder.purge(false, seen).endedVersions());
@@ -296,15 +385,7 @@ class ChangeOrderTest {
   @Test
   void trackForManyLongRecordsFitsInACatalogEntryBesideALoad() {
     List<String> names = loadWithLongNotes(2200);
-    String track =
-        builder
-            .loads
-            .uploadTrack(
-                InputStream.nullInputStream(),
-                "t.bed",
-                RegionOptions.DEFAULT,
-                new TrackTarget.OfSample(names.getFirst()))
-            .upload();
+    String track = emptyTrackOf(names.getFirst());
     var edits =
         names.stream().map(name -> new Change.Sample(name, null, null, null, Map.of("t", track)));
     var changes =
@@ -380,6 +461,28 @@ class ChangeOrderTest {
             action.run();
           }
         };
+  }
+
+  private String emptyTrackOf(String sample) {
+    var target = new TrackTarget.OfSample(sample);
+    return builder
+        .loads
+        .uploadTrack(InputStream.nullInputStream(), "t.bed", RegionOptions.DEFAULT, target)
+        .upload();
+  }
+
+  private Change newTrack() {
+    var track = Map.of("t", emptyTrackOf(Cohort.name(0)));
+    return new Change(
+        List.of(new Change.Sample(Cohort.name(0), null, null, null, track)), false, null);
+  }
+
+  private static Change.Sample tagged(String tag) {
+    return new Change.Sample(Cohort.name(0), null, List.of(tag), null, null);
+  }
+
+  private Optional<Long> seenNow() {
+    return Optional.of(cluster.catalog.state().index());
   }
 
   private Outcome note(String name, int length) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 import org.seqshard.wire.CatalogHeadOrBuilder;
 import org.seqshard.wire.ChangeOutcomeOrBuilder;
 import org.seqshard.wire.ChangeTicket;
@@ -32,6 +33,12 @@ public final class SampleMarks {
   private static final long TAGS = 1;
 
   private static final long CONTENT = 2;
+
+  /** Added to a name's hash, for an edit, which no new track or attribute can undo. */
+  private static final long EDITED = 3;
+
+  /** For an edit of the tags alone, which only other tags or a removal can undo. */
+  private static final long RETAGGED = 4;
 
   private SampleMarks() {}
 
@@ -60,23 +67,28 @@ public final class SampleMarks {
     return absent.isEmpty() ? last : Math.max(last, state.head().getForgottenVersion());
   }
 
-  /** Whether the change would undo a later one. */
+  /** Whether the change would undo a later one, or depends on a version and follows any. */
   static boolean isLate(CatalogHeadOrBuilder head, ChangeTicket ticket) {
     NameMarks marks = head.getNameMarks();
     return anyAbove(
         ticket.getSinceIndex(),
-        keys(ticket, SampleMarks::undone),
+        keys(ticket, ticket.hasSeenVersion() ? SampleMarks::undoneOrAltered : SampleMarks::undone),
         marks,
         marks::getIndexes,
         marks.getForgottenIndex());
   }
 
-  /** Whether a sample that the change leaves as it is has been altered since it looked. */
+  /**
+   * Whether a sample has been altered since the change looked, so that its effect may be another
+   * now. One that may undo all is late then anyway.
+   */
   static boolean isOutdated(CatalogHeadOrBuilder head, ChangeTicket ticket) {
     NameMarks marks = head.getNameMarks();
     return anyAbove(
         ticket.getEffectsVersion(),
-        keys(ticket, (name, effect) -> alters(effect) ? List.of() : List.of(name)),
+        keys(
+            ticket,
+            (name, effect) -> effect == SampleEffect.UNDOES_ALL ? List.of() : altered(name)),
         marks,
         marks::getVersions,
         head.getForgottenVersion());
@@ -99,17 +111,31 @@ public final class SampleMarks {
 
   private static List<Long> undone(long name, SampleEffect effect) {
     return switch (effect) {
-      case UNDOES_ALL, UNRECOGNIZED -> List.of(name, name + CONTENT, name + TAGS);
-      case UNDOES_CONTENT -> List.of(name, name + CONTENT);
-      case ADDS_CONTENT -> List.of(name);
+      case UNDOES_ALL, EDITS_ALL, EDITS_TAGS, UNRECOGNIZED ->
+          List.of(name, name + CONTENT, name + EDITED, name + TAGS, name + RETAGGED);
+      case UNDOES_CONTENT, EDITS_CONTENT -> List.of(name, name + CONTENT, name + EDITED);
+      case ADDS_CONTENT, EDITS_BY_ADDING -> List.of(name);
       case CONFIRMS_TAGS, CONFIRMS_CONTENT, CONFIRMS_ALL -> List.of();
     };
+  }
+
+  private static List<Long> undoneOrAltered(long name, SampleEffect effect) {
+    return alters(effect)
+        ? Stream.concat(undone(name, effect).stream(), altered(name).stream()).toList()
+        : List.of();
+  }
+
+  /** Every change that alters the sample leaves one of these marks. */
+  private static List<Long> altered(long name) {
+    return List.of(name, name + EDITED, name + RETAGGED);
   }
 
   private static List<Long> marked(long name, SampleEffect effect) {
     return switch (effect) {
       case CONFIRMS_TAGS -> List.of(name + TAGS);
       case CONFIRMS_CONTENT -> List.of(name + CONTENT);
+      case EDITS_ALL, EDITS_CONTENT, EDITS_BY_ADDING -> List.of(name + EDITED);
+      case EDITS_TAGS -> List.of(name + RETAGGED);
       default -> List.of(name);
     };
   }
@@ -131,7 +157,8 @@ public final class SampleMarks {
     }
     NameMarks before = draft.head.getNameMarks();
     Set<Long> names = keys(ticket, SampleMarks::marked);
-    Set<Long> altered = keys(ticket, (name, effect) -> alters(effect) ? List.of(name) : List.of());
+    Set<Long> altered =
+        keys(ticket, (name, effect) -> alters(effect) ? marked(name, effect) : List.of());
     Map<Long, Long> versions = new HashMap<>();
     var marks = NameMarks.newBuilder().setForgottenIndex(before.getForgottenIndex());
     for (int i = 0; i < before.getNamesCount(); i++) {

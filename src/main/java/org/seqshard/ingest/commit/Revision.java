@@ -191,7 +191,16 @@ final class Revision {
     if (alters(
         edited, old, onlyTags ? SampleEffect.CONFIRMS_TAGS : SampleEffect.CONFIRMS_CONTENT)) {
       edits.add(SampleEdits.between(old, edited));
+      effects.put(old.getName(), onlyTags ? SampleEffect.EDITS_TAGS : asEdit(effect(old, edited)));
     }
+  }
+
+  private static SampleEffect asEdit(SampleEffect effect) {
+    return switch (effect) {
+      case ADDS_CONTENT -> SampleEffect.EDITS_BY_ADDING;
+      case UNDOES_CONTENT -> SampleEffect.EDITS_CONTENT;
+      default -> SampleEffect.EDITS_ALL;
+    };
   }
 
   private SampleRecord describe(
