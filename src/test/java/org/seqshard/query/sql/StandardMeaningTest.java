@@ -60,6 +60,22 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          SELECT 7 / 2., -7./2, 7/2.e0, 7/2.AS half => 3.5 -3.5 3.5 3.5
+          SELECT 100. * count(*) / 8 FROM regions WHERE name = 'g1' => 12.5
+          SELECT sample FROM samples ORDER BY 1. LIMIT 1. OFFSET 1. => B
+          SELECT count(*) FROM regions WHERE score * 12345678901234567 IN (12345678901234567, 5) => 1
+          SELECT count(*) FROM regions WHERE score * 12345678901234567 NOT IN (12345678901234567, 5) => 2
+          SELECT count(*) FROM samples WHERE contigs * 12345678901234568 IN (12345678901234567, 5) => 0
+          """)
+  void numberIsADoubleByItsPointOrBesideOne(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
   /** The column is given another type only once its own rows are chosen. */
   @ParameterizedTest
   @CsvSource(

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.math.LongMath;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.calcite.DataContext;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
@@ -32,6 +33,13 @@ public final class RowFunctions {
 
   public static boolean in(DataContext root, Object value, int slot) {
     Set<?> values = (Set<?>) Context.execution(root).value(slot);
+    if (value instanceof Double real && Math.ulp(real) > 1 && Math.abs(real) <= Long.MAX_VALUE) {
+      // Several integers are equal to such a double.
+      long reach = (long) Math.ulp(real);
+      return LongStream.rangeClosed(-reach, reach)
+          .map(step -> real.longValue() + step)
+          .anyMatch(near -> (double) near == real && values.contains(near));
+    }
     if (value instanceof Number number) {
       return (double) number.longValue() == number.doubleValue()
           && values.contains(number.longValue());

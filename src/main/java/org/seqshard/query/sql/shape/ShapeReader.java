@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.query.sql.shape.Lexer.Token;
 import org.seqshard.query.sql.shape.Shape.Hole;
@@ -26,6 +28,8 @@ final class ShapeReader {
   private static final int MAX_NESTING = 50;
 
   private static final Set<String> BEFORE_A_VALUE = Set.of("between", "like", "ilike");
+  private static final Set<String> BEFORE_A_COUNT = Set.of("limit", "offset", "first", "next");
+  private static final Pattern BARE_POINT = Pattern.compile("\\d++\\.(?!\\d)");
   private static final Set<String> TAKING_A_TRACK =
       Set.of("inside", "overlapping", "near", "distance", "nearest", "nearest_name");
 
@@ -72,6 +76,8 @@ final class ShapeReader {
         lift(token == Token.TEXT ? Kind.TEXT : Kind.INTEGER, lexer.value(), lexer.start());
       } else if (token == Token.CAST) {
         castAsSubscript();
+      } else if (token == Token.OTHER && !BEFORE_A_COUNT.contains(word)) {
+        fillBarePoint();
       } else {
         text.append(sql, lexer.start(), lexer.end());
       }
@@ -114,6 +120,17 @@ final class ShapeReader {
     source.align(text.append("[NULL").length(), lexer.start());
     text.append(sql.substring(lexer.start(), lexer.end()).replaceAll("\\s", " "));
     source.align(text.append(']').length(), lexer.end());
+  }
+
+  /** Writes {@code 2.} as {@code 2.0}, since Calcite's parser takes it for an integer. */
+  private void fillBarePoint() {
+    Matcher number = BARE_POINT.matcher(sql).region(lexer.start(), lexer.end());
+    int rest = lexer.start();
+    if (number.lookingAt()) {
+      rest = number.end();
+      source.align(text.append(number.group()).append('0').length(), rest);
+    }
+    text.append(sql, rest, lexer.end());
   }
 
   private void follow(Token token, String wordBefore) {
