@@ -76,6 +76,32 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT x.* FROM samples s, LATERAL (SELECT chrom_start / 10 AS bases, count(*) FROM regions r WHERE r.sample = s.sample GROUP BY bases) x => 0 1; 0 2; 2 1
+          SELECT x.* FROM samples s, LATERAL (SELECT chrom_start / 10 AS bases, count(*) FROM regions r WHERE r.sample = s.sample AND name = 'g3' GROUP BY ROLLUP(bases)) x WHERE s.sample = 'A' => 2 1; null 1
+          SELECT (SELECT count(*) FROM (SELECT chrom_start / 10 AS bases FROM regions GROUP BY bases)) FROM samples => 2; 2
+          SELECT x.* FROM samples s, LATERAL (SELECT count(*) AS bases FROM regions r WHERE r.sample = s.sample GROUP BY bases) x => 1; 3
+          SELECT x.* FROM samples s, LATERAL (SELECT bases, count(*) FROM regions r WHERE r.sample = s.sample GROUP BY bases) x => 10 1; 30 3
+          SELECT x.* FROM samples s, LATERAL (SELECT chrom_end / 100 AS chrom_end FROM regions r WHERE r.sample = s.sample GROUP BY chrom_end) x => 0; 0; 0; 0
+          SELECT count(*) FROM regions a, samples s JOIN regions b ON b.sample = s.sample AND name = 'g2' => 4
+          SELECT count(*) FROM regions a, samples s LEFT JOIN regions b ON b.sample = s.sample AND name = 'g2' => 8
+          """)
+  void nameMeansTheNearestThatHasIt(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @Test
+  void nullifHasTheTypeOfItsFirstArgument() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT 15 / nullif(bases, 0.0), 15.0 / nullif(bases, 0) FROM samples WHERE sample = 'B'",
+        "1 1.5");
+  }
+
   /** The column is given another type only once its own rows are chosen. */
   @ParameterizedTest
   @CsvSource(

@@ -9,9 +9,11 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,41 @@ final class Aliases extends SqlShuttle {
           }
           return values.isEmpty() ? name : values.getFirst();
         });
+  }
+
+  /** Calcite takes a key of GROUP BY for an outer query's column before it tries the aliases. */
+  static void preferToOuterColumns(Validator validator, SqlSelect select) {
+    SqlNodeList group = select.getGroup();
+    if (group != null) {
+      group.replaceAll(item -> withoutOuterColumns(validator, select, item));
+    }
+  }
+
+  private static SqlNode withoutOuterColumns(Validator validator, SqlSelect select, SqlNode key) {
+    if (key instanceof SqlCall keys && key.isA(Set.of(SqlKind.ROLLUP, SqlKind.ROW))) {
+      for (int i = 0; i < keys.operandCount(); i++) {
+        keys.setOperand(i, withoutOuterColumns(validator, select, keys.operand(i)));
+      }
+    }
+    if (!(key instanceof SqlIdentifier name && name.isSimple())) {
+      return key;
+    }
+    List<SqlNode> values = valuesCalled(select, name);
+    if (values.size() != 1
+        || values.getFirst() instanceof SqlLiteral
+        || Trees.all(values.getFirst())
+            .anyMatch(
+                part ->
+                    part.isA(SqlKind.QUERY)
+                        || part.getKind() == SqlKind.OVER
+                        || (part instanceof SqlCall call && Operators.isAggregate(call)))) {
+      return key;
+    }
+    SqlValidatorScope own = validator.getWhereScope(select);
+    SqlIdentifier column = validator.column(own, name);
+    return column == null || Validator.scopeOfTable(own, column).equals(own)
+        ? key
+        : Trees.copy(values.getFirst());
   }
 
   /** Writes out each name that several items have, if they are all one value. */

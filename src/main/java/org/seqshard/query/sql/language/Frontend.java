@@ -102,7 +102,7 @@ public final class Frontend {
       throw errors.of(e);
     } catch (Mistake e) {
       if ((validator.metAmbiguousUsing() && retries.add(Retry.COMMAS_BELOW_USING))
-          || (validator.metOuterNameInOn() && retries.add(Retry.COMMAS_BELOW_ON))) {
+          || (validator.metSharedNameInOn() && retries.add(Retry.COMMAS_BELOW_ON))) {
         return analyze(shape, metadata, checkpoint, retries);
       }
       throw errors.of(e);

@@ -42,7 +42,7 @@ final class Precedence extends SqlShuttle {
   /**
    * @param allUsing whether to move an inner or LEFT join with USING too, which matters only if a
    *     table before the comma has its column as well
-   * @param allOn the same for one with ON, which matters only if {@link #mayMeanOuterRow}
+   * @param allOn the same for one with ON, which matters only if {@link #mayMeanAnother}
    */
   static SqlNode mended(SqlNode query, boolean allUsing, boolean allOn) {
     return Objects.requireNonNull(query.accept(new Precedence(allUsing, allOn)));
@@ -77,10 +77,10 @@ final class Precedence extends SqlShuttle {
   }
 
   /**
-   * Whether the join's ON has a name that both a table before the comma and an outer query have.
-   * SQL means the outer one.
+   * Whether the join's ON has a name that a table before the comma has, and also an outer query or
+   * a table after the comma. SQL never means the first.
    */
-  static boolean mayMeanOuterRow(Validator validator, SqlJoin join) {
+  static boolean mayMeanAnother(Validator validator, SqlJoin join) {
     SqlNode before = beforeComma(join);
     if (before == null
         || join.getConditionType() != JoinConditionType.ON
@@ -90,14 +90,23 @@ final class Precedence extends SqlShuttle {
     Set<String> tables = tableNames(before).collect(Collectors.toSet());
     List<String> columns =
         Objects.requireNonNull(validator.getNamespace(before)).getRowType().getFieldNames();
-    return Trees.all(join.getCondition())
-        .anyMatch(
-            node ->
-                node instanceof SqlIdentifier name
-                    && !name.isStar()
-                    && (name.isSimple() ? columns : tables).contains(name.names.getFirst())
-                    && (isKnownTo(scope.getParent(), name)
-                        || SharedColumns.isOuter(validator, scope, name)));
+    boolean ambiguous =
+        Trees.own(join.getCondition())
+            .anyMatch(
+                node ->
+                    node instanceof SqlIdentifier name
+                        && name.isSimple()
+                        && columns.contains(name.getSimple())
+                        && validator.column(scope, name) == null);
+    return ambiguous
+        || Trees.all(join.getCondition())
+            .anyMatch(
+                node ->
+                    node instanceof SqlIdentifier name
+                        && !name.isStar()
+                        && (name.isSimple() ? columns : tables).contains(name.names.getFirst())
+                        && (isKnownTo(scope.getParent(), name)
+                            || SharedColumns.isOuter(validator, scope, name)));
   }
 
   private static boolean isKnownTo(SqlValidatorScope scope, SqlIdentifier column) {

@@ -104,7 +104,7 @@ final class Validator extends SqlValidatorImpl {
   private final IdentityHashMap<SqlValidatorNamespace, String> tableNames = new IdentityHashMap<>();
 
   private boolean metAmbiguousUsing;
-  private boolean metOuterNameInOn;
+  private boolean metSharedNameInOn;
 
   Validator(CalciteCatalogReader tables) {
     super(
@@ -199,6 +199,7 @@ final class Validator extends SqlValidatorImpl {
       // Only a key's number needs this so early: the names of a star's columns are no aliases.
       select.setSelectList(Stars.writtenOut(this, select));
     }
+    Aliases.preferToOuterColumns(this, select);
     Pams.resolve(this, select);
     OuterColumns.wrap(this, select);
     checkOwnAggregates(select);
@@ -473,11 +474,11 @@ final class Validator extends SqlValidatorImpl {
   /** Calcite lets USING compare anything. */
   @Override
   protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
-    if (Precedence.mayMeanOuterRow(this, join)) {
-      metOuterNameInOn = true;
+    if (Precedence.mayMeanAnother(this, join)) {
+      metSharedNameInOn = true;
       throw new Mistake(
           join,
-          "This ON has a name that an outer query and a table before the comma both have. Give the tables aliases that differ, and name the table.");
+          "This ON has a name that a table before the comma and another both have. Give the tables aliases that differ, and name the table.");
     }
     super.validateJoin(join, scope);
     for (String name : Objects.requireNonNullElse(usingNames(join), List.<String>of())) {
@@ -519,8 +520,8 @@ final class Validator extends SqlValidatorImpl {
     return metAmbiguousUsing;
   }
 
-  boolean metOuterNameInOn() {
-    return metOuterNameInOn;
+  boolean metSharedNameInOn() {
+    return metSharedNameInOn;
   }
 
   /** INTERSECT and EXCEPT compare their sides, which Calcite would make text of. */

@@ -1,0 +1,14 @@
+# A name is taken for a farther column, and a valid query is refused
+
+**State:** fixed
+
+**Test:** `StandardMeaningTest.nameMeansTheNearestThatHasIt`
+
+An independent model-run tester of the clients found two cases beside PostgreSQL. Both were errors, never wrong rows.
+
+| query | cause | fix |
+| --- | --- | --- |
+| In a subquery, `GROUP BY` an alias that is also a column of the outer query: "not being grouped" | Calcite tries aliases only if no scope has the name, the outer ones included. | Such a key is written out first. An alias of an aggregate, a window, a constant or a subquery is left as it was, since queries that group by the outer column work today. |
+| `FROM a, b JOIN c ON name = …`, where `a` and `c` have `name`: "ambiguous" | Calcite binds the comma first, and we move it only where that matters. | An ambiguous name that a table before the comma has is one more reason to move it. |
+
+Five cases of the test failed before the fix.
