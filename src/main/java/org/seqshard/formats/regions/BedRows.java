@@ -88,7 +88,7 @@ final class BedRows implements RowParser {
   private static boolean holdsStrands(List<List<String>> rows, int column) {
     List<String> cells = rows.stream().map(row -> cell(row, column)).toList();
     return cells.stream().allMatch(BedRows::isStrand)
-        && (cells.contains("+") || cells.contains("-"));
+        && (cells.contains("+") || cells.contains("-") || cells.contains("*"));
   }
 
   private static boolean hasValue(List<String> row) {
@@ -167,13 +167,15 @@ final class BedRows implements RowParser {
     }
   }
 
-  /** Dashes alone may stand for missing values, so it takes a plus. */
+  /** Dashes alone may stand for missing values, and so may a star before a strand in its place. */
   private void requireStrandInPlace(List<String> cells) {
     for (int column : strandsOutOfPlace) {
-      if (cell(cells, column).equals("+")) {
+      String cell = cell(cells, column);
+      if (cell.equals("+") || (cell.equals("*") && !Fields.STRANDS.contains(cell(cells, 5)))) {
         throw new Refusal(
             ("column %d holds strands, but BED goes on with name, score and strand. Put them in"
-                    + " that order, or load the rows without strands with format=bed.")
+                    + " that order, or load the rows without strands with format=bed. A table of"
+                    + " GenomicRanges also counts from 1, so take 1 off its starts.")
                 .formatted(column + 1));
       }
     }

@@ -113,7 +113,7 @@ final class RowPlacer {
     }
     var placed =
         new Placed(row, format, length == ContigLengths.LONGEST ? bound : length, bound, line);
-    if (format == RegionFormat.GFF3 && passesAnEnd(placed)) {
+    if (gff && passesAnEnd(placed)) {
       // Some row of the file, earlier or later, may say Is_circular.
       waiting.add(placed);
       waitingBytes += row.bytes();

@@ -49,6 +49,24 @@ class MisreadRegionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void gtfWrapsAPromoterOverACircularContig(boolean saysSoFirst) throws IOException {
+    String circle = "chr1|.|region|1|9000|.|+|.|gene_id \"c\"; Is_circular \"true\";\n";
+    String gene = "chr1|.|gene|50|90|.|+|.|gene_id \"g\";\n";
+
+    assertEquals(
+        "8849-9000 0-99",
+        places("a.gtf?promoters=200:50", saysSoFirst ? circle + gene : gene + circle));
+    assertEquals("0-99", places("a.gtf?promoters=200:50", gene));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"chr1|1|9|*|0|.", "chr1|1|9|a|*|*", "chr1|1|9|*|*|+"})
+  void starIsAPlaceholderIfTheStrandIsInItsPlace(String row) throws IOException {
+    assertEquals("1-9", places("a.bed", row));
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiterString = " -> ",
       quoteCharacter = '`',
@@ -206,6 +224,8 @@ class MisreadRegionsTest {
         arguments("a.bed", "chr1|1|2|+\nchr1|3|4|-", "a.bed:1: column 4 holds strands"),
         arguments("a", "chr1|1|2|a|-\nchr1|3|4|b|.\nchr1|5|6|c|+", "a:3: column 5 holds strands"),
         arguments("a", "chr1 1 2 + gene 7\nchr1 3 4 - other 8", "a:1: column 4 holds strands"),
+        arguments("a", "chr1|101|200|100|*\nchr1|301|350|50|*", "a:1: column 5 holds strands"),
+        arguments("a", "chr1|101|200|*|0.5|peak", "a:1: column 4 holds strands"),
         arguments("a", "V1|V2|V3|V4|V5\nchr1|1|2|a|+", "a:2: column 5 holds strands"),
         arguments("a", "chr1|1|2|a|-\n".repeat(300) + "chr1|1|2|b|+", "a:301: column 5 holds"),
         arguments("a", "chr1|1|2|a|0|-1\nchr1|1|2|b|0|0", "a:1: strand \"-1\""),
