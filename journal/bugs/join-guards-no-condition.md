@@ -52,6 +52,8 @@ The first `TriedRel` caught nothing, since Calcite's code works a total out befo
 | 2 | the division is not its hash key | a join's key, see below |
 | 1 | it tries the tie to the outer row first | our rewrite; the last gap above |
 
+**Fourth fix.** An independent model-run tester of the clients found that a comparison with a scalar subquery guarded a cast on its own table, but not across a join. Reordering the joins had put a projection between them and that comparison, and the failure was raised below it. A failure now passes projections on its way to a filter. `StandardMeaningTest.subQueryGuardsACastAcrossAJoin` failed before.
+
 **Where SQL leaves the order open.** A join's key is worked out for all rows of its table, to be hashed. PostgreSQL 15.18 fails in the same way:
 
 ```sql
@@ -64,12 +66,13 @@ SELECT count(*) FROM a JOIN b ON a.k = b.k AND b.x::int = a.n;
 
 It also fails for `a LEFT JOIN b ON a.k = b.k AND b.x::int > 1` and for `GROUP BY x HAVING min(k) = 'A' AND x::int > 1`, which seqshard answers.
 
-**Left.** Two tests in `StandardMeaningTest` are expected to fail. Each shows an error, never a wrong answer.
+**Left.** Three tests in `StandardMeaningTest` are expected to fail. Each shows an error, never a wrong answer.
 
 - `joinGuardsItsOwnKey`. A key that is not hashed makes a join by sample and position compare all pairs of a sample. Doing so only after a failure would turn each true failure from a quick error into a possible timeout.
+- `laterInGuardsTheKeyOfAnEarlierOne`. The value before an `IN (SELECT …)` is such a key too, so a later `IN` does not guard it. An earlier one does.
 - `caseGuardsASubQueryThatIsGivenOuterValues`. Such a subquery runs once for all outer rows, so a caught failure cannot be laid to one of them. Leaving the rows of other branches out of its outer values does not help, since a part that reads no outer value still runs. An `IN (SELECT …)` in a branch is such a subquery too.
 
-PostgreSQL 15 answers both queries on these few rows, and 0.2.0 fails on both, so neither is a regression. Two small tries were dropped:
+PostgreSQL 15 answers the first and the last on these few rows, and 0.2.0 fails on both, so neither is a regression. Two small tries were dropped:
 
 - Skipping `JOIN_PUSH_EXPRESSIONS` for a join that can fail changed nothing, since conversion has moved the key below the join already.
 - `TriedRel` around a correlated subquery could not be planned. It would have to run for each outer row.

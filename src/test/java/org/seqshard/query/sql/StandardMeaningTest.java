@@ -392,6 +392,22 @@ class StandardMeaningTest {
   }
 
   @Test
+  void subQueryGuardsACastAcrossAJoin() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT count(*) FROM regions r JOIN samples s ON r.sample = s.sample WHERE (SELECT count(*) FROM regions z WHERE z.sample = s.sample AND z.strand = '+') > 0 AND 20 / (s.bases - 10) > 0",
+        "3");
+  }
+
+  @Test
+  @ExpectedToFail
+  void laterInGuardsTheKeyOfAnEarlierOne() {
+    KnownAnswersTest.assertBothModesGive(
+        WITH_A_VALUE_THAT_FAILS
+            + "SELECT sample FROM v WHERE x::int IN (SELECT contigs + 4 FROM samples) AND sample IN (SELECT sample FROM regions WHERE strand = '+')",
+        "A");
+  }
+
+  @Test
   @ExpectedToFail
   void joinGuardsItsOwnKey() {
     KnownAnswersTest.assertBothModesGive(

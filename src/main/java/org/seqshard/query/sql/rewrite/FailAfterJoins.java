@@ -35,7 +35,7 @@ final class FailAfterJoins {
   private static RelNode pending(RelNode operator, boolean belowJoin) {
     return switch (operator) {
       case Filter filter -> {
-        RelNode input = pending(filter.getInput(), belowJoin);
+        RelNode input = throughProjects(filter.getInput(), belowJoin);
         List<RexNode> guarded = belowJoin ? guardedIn(filter.getCondition()) : List.of();
         yield noting(
             guarded, Rels.filter(input, List.of(lenient(filter.getCondition(), guarded, input))));
@@ -71,6 +71,18 @@ final class FailAfterJoins {
         yield inputs.isEmpty() ? operator : operator.copy(operator.getTraitSet(), inputs);
       }
     };
+  }
+
+  /** The filter above may test a subquery's value, and so is a part of the join with it. */
+  private static RelNode throughProjects(RelNode operator, boolean belowJoin) {
+    if (belowJoin || !(operator instanceof Project project) || project.containsOver()) {
+      return pending(operator, belowJoin);
+    }
+    RelNode input = throughProjects(project.getInput(), false);
+    List<RexNode> failures = failures(project.getInput(), input);
+    return failures.isEmpty()
+        ? project.copy(project.getTraitSet(), List.of(input))
+        : Rels.project(input, Rels.concat(project.getProjects(), failures));
   }
 
   private static List<RexNode> guardedIn(RexNode condition) {
