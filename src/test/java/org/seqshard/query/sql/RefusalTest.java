@@ -168,6 +168,9 @@ class RefusalTest {
           SELECT (SELECT count(*) FROM regions b WHERE b.sample = 'S2' AND overlapping(a.locus, b.locus)) FROM (SELECT * FROM regions WHERE sample = 'S1' LIMIT 3) a => different samples
           SELECT NOT EXISTS (SELECT 1 FROM regions b WHERE b.sample <> a.sample AND overlapping(a.locus, b.locus)) FROM (SELECT * FROM regions LIMIT 3) a => different samples
           SELECT overlapping(a.locus, b.locus) FROM regions a JOIN regions b ON a.chrom <> b.chrom => different chroms
+          SELECT (SELECT max(n) FROM regions g, (samples t CROSS JOIN LATERAL (SELECT chrom_end AS n) x)) FROM regions => without parentheses
+          SELECT (SELECT max(n) FROM samples s, (LATERAL (SELECT s.bases AS n) x CROSS JOIN samples t)) FROM samples s => without parentheses
+          SELECT (SELECT max(tag) FROM samples s, (regions r CROSS JOIN UNNEST(s.tags) x(tag))) FROM samples s => without parentheses
           """)
   void mistakeIsExplained(String query, String explanation) {
     for (Sql sql : List.of(Answers.PUSHED, Answers.UNPUSHED)) {

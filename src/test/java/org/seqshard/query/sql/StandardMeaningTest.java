@@ -376,12 +376,93 @@ class StandardMeaningTest {
     KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT sample FROM regions r GROUP BY sample HAVING (SELECT count(*) FROM regions x WHERE x.sample = r.sample) >= ALL (SELECT count(*) FROM regions GROUP BY sample) => A
+          SELECT name FROM regions r GROUP BY name HAVING EXISTS (SELECT 1 FROM samples) AND NOT EXISTS (SELECT 1 FROM regions x WHERE x.name = r.name) => null
+          SELECT strand, sample FROM regions r GROUP BY strand, sample HAVING (SELECT count(*) FROM regions x WHERE x.sample = r.sample AND x.strand = r.strand) IN (SELECT 2) => + A
+          SELECT DISTINCT sample, count(*) AS n FROM regions r GROUP BY sample HAVING count(*) > (SELECT 0) AND (SELECT bases FROM samples s WHERE s.sample = r.sample) < 20 ORDER BY n => B 1
+          """)
+  void laterSubQueryOfHavingReadsAKey(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT 1 FROM regions HAVING EXISTS (SELECT 1 FROM samples) => 1
+          SELECT 1 FROM regions WHERE chrom_start > 99 HAVING 1 = 1 => 1
+          SELECT count(*) FROM (SELECT 1 FROM regions HAVING NOT EXISTS (SELECT 1 FROM samples)) t => 0
+          """)
+  void havingNeedsNoKeyOrAggregate(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT DISTINCT count(*) FILTER (WHERE score > 1) FROM regions GROUP BY name ORDER BY count(*) FILTER (WHERE score > 1) DESC LIMIT 1 => 1
+          SELECT DISTINCT rank() OVER (ORDER BY score > 1) FROM regions ORDER BY rank() OVER (ORDER BY score > 1) DESC LIMIT 2 => 2; 4
+          SELECT DISTINCT count(*) OVER (PARTITION BY score > 1) FROM regions ORDER BY count(*) OVER (PARTITION BY score > 1) LIMIT 1 => 1
+          """)
+  void distinctIsOrderedByAnItemWithAnUnwrittenCast(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT (SELECT max(n) FROM samples g, (samples t CROSS JOIN LATERAL (SELECT chrom_end AS n) x)) FROM regions WHERE name = 'g2' => 9
+          SELECT (SELECT max(n) FROM regions g, (samples t CROSS JOIN LATERAL (SELECT r.chrom_end AS n) x)) FROM regions r WHERE name = 'g2' => 9
+          SELECT (SELECT max(n) FROM samples r, (samples t CROSS JOIN LATERAL (SELECT chrom_end AS n) x)) FROM regions r WHERE name = 'g2' => 9
+          """)
+  void lateralInParenthesesReadsAnOuterColumnThatNoEarlierTableHas(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
+  }
+
   @Test
   @ExpectedToFail
-  void laterSubQueryOfHavingReadsAKey() {
+  void lateralInParenthesesReadsAnEarlierTable() {
     KnownAnswersTest.assertBothModesGive(
-        "SELECT sample FROM regions r GROUP BY sample HAVING (SELECT count(*) FROM regions x WHERE x.sample = r.sample) >= ALL (SELECT count(*) FROM regions GROUP BY sample)",
-        "A");
+        "SELECT n FROM samples s JOIN (samples t CROSS JOIN LATERAL (SELECT s.bases AS n) x) ON t.sample = s.sample",
+        "10; 30");
+  }
+
+  @Test
+  void lateralWithoutParenthesesReadsAnEarlierTable() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT n FROM samples s JOIN samples t ON t.sample = s.sample CROSS JOIN LATERAL (SELECT s.bases AS n) x",
+        "10; 30");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '~',
+      textBlock =
+          """
+          SELECT grouping(sample IN (SELECT 'A')), count(*) FROM regions GROUP BY ROLLUP(sample IN (SELECT 'A')) => 0 1; 0 3; 1 4
+          SELECT count(*) FROM regions GROUP BY ROLLUP(chrom_start > (SELECT 5)) HAVING grouping(chrom_start > (SELECT 5)) = 0 => 1; 3
+          SELECT count(*) FROM regions r GROUP BY ROLLUP(EXISTS (SELECT 1 FROM samples s WHERE s.bases = r.chrom_end)) ORDER BY grouping(EXISTS (SELECT 1 FROM samples s WHERE s.bases = r.chrom_end)) DESC LIMIT 1 => 4
+          SELECT g, n FROM samples s, LATERAL (SELECT grouping(chrom_end < s.bases) AS g, count(*) AS n FROM regions GROUP BY ROLLUP(chrom_end < s.bases)) t WHERE s.sample = 'A' => 0 1; 0 3; 1 4
+          SELECT grouping(k::int), count(*) FROM (VALUES '1', '2', '2') v(k) GROUP BY ROLLUP(v.k::int) => 0 1; 0 2; 1 3
+          SELECT grouping(+bases) FROM samples WHERE sample = 'A' GROUP BY ROLLUP(bases, +bases) => 0; 1; 1
+          """)
+  void groupingFindsItsKey(String query, String rows) {
+    KnownAnswersTest.assertBothModesGive(query, rows);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptTable;
 import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelCollations;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.AggregateCall;
@@ -57,6 +58,7 @@ import org.apache.calcite.sql2rel.SqlRexConvertlet;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.calcite.util.Util;
 import org.jspecify.annotations.Nullable;
 import org.seqshard.common.ErrorCode;
 import org.seqshard.common.SeqshardException;
@@ -84,6 +86,7 @@ final class Converter extends SqlToRelConverter {
 
   private final List<RelNode> selects = new ArrayList<>();
   private final IdentityHashMap<SqlNode, Grouping> groupings = new IdentityHashMap<>();
+  private final Map<Blackboard, GroupingOperands> groupingOperands = new HashMap<>();
   private final Map<CorrelationId, SqlNode> selectsOfOuterRows = new HashMap<>();
   private final Map<SqlParserPos, Integer> places = new HashMap<>();
   private final Map<List<SqlParserPos>, Integer> selectNumbers = new HashMap<>();
@@ -220,26 +223,101 @@ final class Converter extends SqlToRelConverter {
   }
 
   @Override
+  protected void convertAgg(
+      Blackboard block, SqlSelect select, List<SqlNode> orderKeys, List<SqlNode> extras) {
+    var scope = (AggregatingSelectScope) block.getValidator().getSelectScope(select);
+    List<SqlNode> clauses =
+        Stream.of(select.getSelectList(), orderKeys, extras, Trees.parts(select.getHaving()))
+            .<SqlNode>flatMap(List::stream)
+            .toList();
+    groupingOperands.put(block, new GroupingOperands(scope.resolved.get().groupExprList, clauses));
+    if (extras.isEmpty()
+        && Trees.own(select.getHaving()).anyMatch(part -> part.isA(SqlKind.QUERY))) {
+      convertWithSpareColumn(block, select, orderKeys);
+    } else {
+      super.convertAgg(block, select, orderKeys, extras);
+    }
+  }
+
+  /**
+   * If a later subquery of the HAVING reads a key, Calcite needs a projection on top. It makes none
+   * for just the groups' columns, so it is given one more column, which is then dropped.
+   */
+  private void convertWithSpareColumn(Blackboard block, SqlSelect select, List<SqlNode> orderKeys) {
+    SqlNode spare = SqlLiteral.createBoolean(true, SqlParserPos.ZERO);
+    super.convertAgg(block, select, orderKeys, List.of(spare));
+    Project wider = (Project) Objects.requireNonNull(block.root);
+    RelNode groups = wider.getInput();
+    List<RexNode> columns = Util.skipLast(wider.getProjects());
+    List<String> names = Util.skipLast(wider.getRowType().getFieldNames());
+    block.setRoot(
+        RexUtil.isIdentity(columns, groups.getRowType())
+                && names.equals(groups.getRowType().getFieldNames())
+            ? groups
+            : LogicalProject.create(groups, List.of(), columns, names, wider.getVariablesSet()),
+        false);
+  }
+
+  @Override
   protected RelNode createAggregate(
       Blackboard select,
       ImmutableBitSet keys,
       ImmutableList<ImmutableBitSet> groupSets,
       List<AggregateCall> calls) {
-    RelNode groups = super.createAggregate(select, keys, groupSets, calls);
+    groupingOperands.remove(select);
+    for (AggregateCall call : calls) {
+      if (call.getAggregation().getKind() == SqlKind.GROUPING
+          && !keys.asSet().containsAll(call.getArgList())) {
+        throw new Mistake(
+            select.scope.getNode(),
+            "grouping takes only keys of GROUP BY, written as they are there.");
+      }
+    }
+    // Calcite's rewrites fail for a group without columns.
+    RelNode groups =
+        super.createAggregate(
+            select,
+            keys,
+            groupSets,
+            keys.isEmpty() && calls.isEmpty() ? List.of(countOfRows(select)) : calls);
     // A second one is for DISTINCT.
     groupings.putIfAbsent(select.scope.getNode(), new Grouping(groups, select, new HashMap<>()));
     return groups;
   }
 
+  private static AggregateCall countOfRows(Blackboard select) {
+    return AggregateCall.create(
+        SqlStdOperatorTable.COUNT,
+        false,
+        false,
+        false,
+        List.of(),
+        List.of(),
+        -1,
+        null,
+        RelCollations.EMPTY,
+        false,
+        Objects.requireNonNull(select.root),
+        null,
+        null);
+  }
+
   /** Notes whose row each correlated column reads, and stands in for outer aggregates. */
   @Override
   protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard select) {
+    GroupingOperands operands = groupingOperands.get(select);
+    RexNode key = operands == null ? null : operands.valueOf(node, select);
+    if (key != null) {
+      return key;
+    }
     if (node instanceof SqlIdentifier name && !name.isStar()) {
       RexNode column = name.accept(select);
       if (column instanceof RexFieldAccess access
           && access.getReferenceExpr() instanceof RexCorrelVariable row) {
         SqlIdentifier qualified = select.scope.fullyQualify(name).identifier;
-        selectsOfOuterRows.put(row.id, Validator.scopeOfTable(select.scope, qualified).getNode());
+        SqlNode owner = Validator.scopeOfTable(select.scope, qualified).getNode();
+        NestedLateral.checkOuterColumn(name, select.scope, owner);
+        selectsOfOuterRows.put(row.id, owner);
       }
       return column;
     }

@@ -122,10 +122,14 @@ final class Precedence extends SqlShuttle {
    * from left to right, so {@link Converter} marks the join instead.
    */
   private static boolean hasLateral(SqlJoin join) {
-    return SqlUtil.stripAs(join.getRight()).isA(Set.of(SqlKind.UNNEST, SqlKind.LATERAL))
+    return isLateral(join.getRight())
         || (join.getJoinType() != JoinType.COMMA
             && join.getLeft() instanceof SqlJoin left
             && hasLateral(left));
+  }
+
+  static boolean isLateral(SqlNode table) {
+    return SqlUtil.stripAs(table).isA(Set.of(SqlKind.UNNEST, SqlKind.LATERAL));
   }
 
   /** SQL has no such ON. It can only mean that the comma's tables are joined first. */
@@ -146,7 +150,7 @@ final class Precedence extends SqlShuttle {
     return false;
   }
 
-  private static Stream<String> tableNames(@Nullable SqlNode tables) {
+  static Stream<String> tableNames(@Nullable SqlNode tables) {
     return switch (tables) {
       case null -> Stream.empty();
       case SqlJoin join -> Stream.concat(tableNames(join.getLeft()), tableNames(join.getRight()));

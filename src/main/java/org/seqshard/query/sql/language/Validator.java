@@ -31,6 +31,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWindow;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -387,6 +388,16 @@ final class Validator extends SqlValidatorImpl {
 
   private boolean isSelected(SqlSelect select, SqlNode key) {
     SqlNode value = expandOrderExpr(select, withoutDirection(key));
+    // The items have their casts by now, so a copy of one needs them too.
+    SqlValidatorScope scope = getOrderScope(select);
+    inferUnknownTypes(unknownType, scope, value);
+    deriveType(scope, value);
+    for (SqlNode part : Trees.own(value).toList()) {
+      if (part instanceof SqlWindow window) {
+        Stream.concat(window.getPartitionList().stream(), window.getOrderList().stream())
+            .forEach(windowKey -> deriveType(scope, withoutDirection(windowKey)));
+      }
+    }
     return select.getSelectList().stream().anyMatch(item -> isSame(SqlUtil.stripAs(item), value));
   }
 
