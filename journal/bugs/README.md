@@ -9,7 +9,6 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
-| [A correlated subquery in `HAVING` cannot be planned unless it is the first](later-subquery-of-having.md) | `StandardMeaningTest` | 5d4d2ba |
 | [A new node sets files aside for a leap that came before it](new-node-sets-files-aside.md) | `CleanUpTest` | cddc45e |
 | [Work that ended one node is sent to the next](work-that-ended-a-node-goes-to-the-next.md) | `ScatterPressureTest` | 932b15e |
 
@@ -23,6 +22,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [The recipes and the console send the token to any listener over `http://`](kb20-token-sent-over-http.md) | `e2e/clients.test.js`, `e2e/console.test.js` | 33c29b8 |
 | [A node that wakes from sleep answers from the previous version](kb5-stopped-clock-reads-old-version.md) | `RawTimeTest`, `StoppedClockTest` | 07cf372 |
 | [A leftover `--create` founds a second cluster, and `--recover` uses a number again](kb6-recover-and-leftover-create.md) | `OwnPastTest`, `VoterFaultsTest`, `CatalogStateTest` | 07cf372 |
+| [A `LATERAL` in a join in parentheses cannot read a table before them](lateral-in-parentheses.md) | `RefusalTest`, `StandardMeaningTest` | cd45e02 |
 | [A lone voter does not start again on a disk that another program has filled](lone-voter-on-a-full-disk.md) | `SmallDiskTest` | cddc45e |
 | [Tests that were loosened after failing runs](loosened-tests.md) | `BuildTest` | af8c9c9 |
 | [Another's large change gets an upload or a build refused as too large](passing-shortage-is-too-large.md) | `HeapRoomTest` | c1f46b2 |
@@ -34,6 +34,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | --- | --- | --- |
 | [A small load waits for as long as another build takes](kl11-small-load-waits-for-a-long-build.md) | `ChangeOrderTest` | 83b2c0f |
 | [A log of an unreleased build is replayed under the new bound on attributes](new-bound-replays-old-log.md) | `ReleasedRulesTest`, `StoredClusterTest` | 6e4bba9 |
+| [`a / nullif(b, 0.0)` divides integers](nullif-keeps-its-first-type.md) | `StandardMeaningTest` | 575df6f |
 
 ## Not reproduced
 
@@ -106,6 +107,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A version's number is used again after two voters lose their logs but keep their identities](deleted-logs-reuse-a-version.md) | `OwnPastTest` | e9b4353 |
 | [A batch with dense tracks ends two of three nodes](dense-track-load-ends-nodes.md) | `DenseTrackTest` | dcfd46d |
 | [Slow uploads of draft assemblies end a node](displaced-uploads-end-a-node.md) | `BulkMemoryTest` | 843c7a5 |
+| [`DISTINCT` is refused with an `ORDER BY` that repeats a `FILTER` or a window](distinct-ordered-by-filter.md) | `StandardMeaningTest` | cd45e02 |
 | [`drain` says "can be stopped" of a node that is serving a query](drain-forgets-work-it-serves.md) | `DrainTest` | bae57a6 |
 | [A drain leaves one voter, and one lost disk takes back a version](drain-leaves-one-voter.md) | `VoterFaultsTest` | 84c322d |
 | [`drain` calls a node empty that has only changed its name](drain-loses-a-renamed-node.md) | `DrainTest` | 9be7357 |
@@ -134,9 +136,13 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A gene in several rows gets a promoter for each](gene-in-parts-gets-two-promoters.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A gene in numbered parts loses its promoter to another gene of its `ID`](gene-with-parts-swallows-another.md) | `MisreadRegionsTest` | b26ba96 |
 | [GFF attributes are garbled, and first rows are dropped as a header](gff-rows-and-attributes.md) | `MisreadRegionsTest` | 5945cf6 |
+| [`grouping` of a key that holds a subquery is wrong](grouping-of-a-subquery-key.md) | `StandardMeaningTest` | cd45e02 |
+| [A promoter on a GTF's circular contig is clipped in silence](gtf-circular-promoter-clipped.md) | `MisreadRegionsTest` | 99ca3b5 |
 | [In `HAVING`, an alias hides a column in `FILTER` and as a key of `ROLLUP`](having-reads-alias-not-column.md) | `StandardMeaningTest` | 7c53c4d |
+| [A `HAVING` with no key and no aggregate cannot be planned](having-without-key-or-aggregate.md) | `StandardMeaningTest` | cd45e02 |
 | [VCF records without their header are read as BED](headerless-vcf-read-as-bed.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A division by zero is reported as an overflow](hot-division-blames-overflow.md) | `HotDivisionTest` | e2ccb45 |
+| [`IN` with a list of integers misses a double past 2^53 that `=` finds](in-list-misses-large-doubles.md) | `StandardMeaningTest` | 78b988e |
 | [Infinity and NaN give wrong answers, or 500](infinity-and-nan.md) | `StandardMeaningTest` | 7c53c4d |
 | [After a restart of all nodes, small queries stand for a minute](kb1-long-calls-starve.md) | `HeavyLaneTest` | e45065b |
 | [A burst of small loads fails on the number of files](kb10-burst-of-loads-fails.md) | `MappingsTest` | 7cec56e |
@@ -158,6 +164,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A load of over 18,000 files gives up after a purge](large-load-not-sent-again.md) | `LoaderTest` | afd7f7c |
 | [A late load brings back a removed sample, if a pin shows an older one of its name](late-load-beside-pin.md) | `ChangeOrderTest` | 5e6d25f |
 | [A late admin call that has a body is carried out, though its client hung up](late-request-with-body.md) | `ChangeOnceTest` | 5e6d25f |
+| [A correlated subquery in `HAVING` cannot be planned unless it is the first](later-subquery-of-having.md) | `StandardMeaningTest` | cd45e02 |
 | [Four small untruths, from testers' leads](leads-of-the-client-and-operator-testers.md) | `UpkeepTest`, `MisreadTablesTest`, `e2e/clients.test.js`, `e2e/console.test.js` | a1d8e5f |
 | [A `LEFT JOIN` loses all rows, and `DISTINCT` keeps repeated NULLs](left-join-loses-all-rows.md) | `StandardMeaningTest` | 1b0408f |
 | [A founder that loses its folder and its secret founds a second cluster](leftover-create-makes-new-secret.md) | `NodeCommandTest` | 79c47b8 |
@@ -183,6 +190,8 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A motif list's header is searched as a motif](motif-header-searched-again.md) | `MisreadTablesTest` | 29928ae |
 | [A motif list drops a row whose motif has a degenerate letter](motif-list-drops-degenerate-row.md) | `MisreadTablesTest` | 5945cf6 |
 | [A motif list's wrong column is searched](motif-list-wrong-column.md) | `MisreadTablesTest` | 5945cf6 |
+| [A former founder ignores `--join`, and goes back to the cluster that it was drained from](moved-founder-rejoins-old-cluster.md) | `NodeCommandTest` | b004d90 |
+| [A name is taken for a farther column, and a valid query is refused](name-means-a-farther-column.md) | `StandardMeaningTest` | 575df6f |
 | [A frame that is added to a named window is dropped](named-window-loses-frame.md) | `StandardMeaningTest` | 7c53c4d |
 | [The new command line locks the only admin out of a cluster that runs 0.2.0](new-command-line-locks-out-the-admin.md) | `ClientTest` | 89524ae |
 | [`NOT EXISTS` loses rows, and `DISTINCT` keeps some twice](not-exists-loses-rows.md) | `StandardMeaningTest` | 7c53c4d |
@@ -243,11 +252,13 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`string_agg` of one long value that a join repeats ends a node](repeated-text-ends-node.md) | `PlannerTest` | 7c53c4d |
 | [Of two genotype columns with one name, the first is loaded](repeated-vcf-column.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A node's restart fails a load, which blames the user's file](restart-fails-track-upload.md) | `LoaderTest` | 5e6d25f |
+| [`restart` takes a node out of a cluster that runs 0.2.0, and hangs](restart-strands-a-node-of-an-earlier-release.md) | `LocalClusterTest` | cf6635d |
 | [`restore` exits with 2 though it took effect](restore-exits-2-though-made.md) | `ChangeOnceTest` | 5e6d25f |
 | [A restore fails if a node is drained or restarted while it runs](restore-fails-beside-drain.md) | `CopiesTest` | d062bad |
 | [A restore fails if one node takes no files](restore-stops-at-one-full-disk.md) | `CopiesTest` | acc364f |
 | [A restore through a nearly full node is sent again for a minute, and tries no other](restore-through-a-full-node.md) | `FullDisksTest` | c114ec1 |
 | [Retags of a cohort with many attributes end the node, and it cannot start again](retagged-catalog-cannot-restart.md) | `CatalogStateTest` | b08d9d7 |
+| [Retags keep an `amend` that only adds a track from committing](retags-starve-amend.md) | `ChangeOrderTest` | cfb1438 |
 | [Retagging other samples keeps a purge from committing](retags-starve-purge.md) | `ChangeOrderTest`, `PurgeTest` | 5e6d25f |
 | [A request that is still being sent outlives `revoke`](revoked-token-starts-query.md) | `CallersTest` | 736470b |
 | [A running query keeps its first picture of the replicas](running-query-keeps-old-replicas.md) | `GatewayTest`, `NeedTest`, `DrainTest` | e45065b |
@@ -270,6 +281,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A row whose contig is a spreadsheet's error is dropped as a comment](spreadsheet-error-passes-for-a-comment.md) | `MisreadRegionsTest` | 5af61dc |
 | [Items before `*`, over a join with USING, shift and lose columns](star-after-using-shifts-columns.md) | `StarsTest` | 233888e |
 | [`*` over a join gives one column the name of another](star-gives-a-column-anothers-name.md) | `StarsTest` | 233888e |
+| [An unstranded GenomicRanges table loads with every start one base too high](star-strands-out-of-place.md) | `MisreadRegionsTest` | 99ca3b5 |
 | [A node that waits for its cluster logs stack traces](start-logs-stack-traces.md) | `ChoresTest` | 83f5568 |
 | [`status --wait` calls the cluster whole while an emptied node has no file](status-trusts-a-node-that-has-not-joined.md) | `ClusterStatusTest` | b7976e5 |
 | [`status` calls the cluster whole while a voter cannot vote](status-whole-beside-full-voter.md) | `VoterFaultsTest` | b60d6e0 |
@@ -287,6 +299,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [A node with TLS does not start on a full disk](tls-node-does-not-start-on-a-full-disk.md) | `CertificateRenewalTest` | 484e429 |
 | [A load that is too large gets the others in its build refused](too-large-load-fails-shared-build.md) | `ChangesTest` | 3d1d1df |
 | ["Which sample has the highest total score?" often finds no row](top-sum-finds-no-row.md) | `RowOrderTest` | 7c53c4d |
+| [`100.` is an integer, so `100. * a / b` truncates in silence](trailing-point-is-an-integer.md) | `StandardMeaningTest` | 78b988e |
 | [The first voter and a node with `--recover` regroup in turn for ever](two-nodes-regroup-in-turn.md) | `RecoveryTurnsTest`, `OwnPastTest` | cc9ef25 |
 | [Two nodes that are both given `--recover` form two catalogs](two-recoveries-form-two-catalogs.md) | `RecoveryTurnsTest` | 466113b |
 | [Calls at once for one new user each get a token, and only the last works](two-tokens-for-one-new-user.md) | `ChangeOnceTest` | 5e6d25f |
@@ -308,6 +321,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`backup --update` replaces a 0.1.0 backup of another cluster](update-replaces-other-clusters-old-backup.md) | `BackupTest` | dcfd46d |
 | [A plain upgrade from 0.1.0 acts as if room were short](upgrade-always-takes-the-tight-path.md) | `MigrationCrashTest` | fa773f1 |
 | [The upgrade replays an old log by new rules, and then deletes the data](upgrade-replays-log-by-new-rules.md) | `ReleasedRulesTest` | 2cd6dd8 |
+| [After an upgrade in place, the launcher runs the old release's classes](upgrade-runs-old-classes-from-cache.md) | `e2e/release.test.js` | 73324b3 |
 | [In an upgraded cluster, a rolled-back founder is always taken for a fork](upgraded-founder-taken-for-a-fork.md) | `OwnPastTest` | 83f5568 |
 | [After the upgrade, `purge` leaves a purged name in a former voter's log](upgraded-purge-keeps-former-voters-log.md) | `CatalogStateTest` | 86367bc |
 | [`USING (sample)` is refused after a join that does make the samples equal](using-after-locus-join-refused.md) | `StandardMeaningTest`, `RefusalTest` | 8499ab2 |
