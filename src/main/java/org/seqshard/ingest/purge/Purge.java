@@ -56,9 +56,13 @@ public record Purge(
     }
     List<String> problems;
     try {
+      CatalogState state = catalog.current();
+      // A repeat may come after a recovery, whose files its sender knew nothing of.
+      boolean leapt =
+          state.head().getLeapsList().stream().anyMatch(l -> l.getVersion() > outcome.getVersion());
       var task =
-          SweepTask.newBuilder().setPurge(true).setErased(outcome.getEndedVersionsCount() > 0);
-      problems = sweep(catalog.current(), waitSeconds, task);
+          SweepTask.newBuilder().setPurge(!leapt).setErased(outcome.getEndedVersionsCount() > 0);
+      problems = sweep(state, waitSeconds, task);
     } catch (SeqshardException e) {
       // A failure would say that nothing was changed.
       problems = List.of("The nodes could not be checked. " + e.getMessage());

@@ -285,6 +285,26 @@ class PurgeTest {
     assertFalse(Files.exists(node.store.setAsideFolder()));
   }
 
+  @Test
+  void repeatOfAPurgeSparesWhatALaterRecoveryHasSetAside() throws IOException {
+    LoadCluster.Node node = cluster.nodes.getFirst();
+    long since = cluster.catalog.state().index();
+    Purge.Tickets same =
+        attempt -> attempt.apply(OpenChange.named(cluster.catalog.at(node.name), 7, since));
+    long purged = loads.purge(same, false, Optional.empty(), 0).version();
+    cluster.load(COHORT.samples(3, 4));
+    var image = cluster.catalog.state().toImage().toBuilder();
+    image.getHeadBuilder().addLeapsBuilder().setVersion(purged + 1);
+    cluster.catalog.replace(CatalogState.of(image.build()));
+    Path file = Files.createFile(Files.createDirectory(node.store.setAsideFolder()).resolve("a"));
+
+    assertEquals(purged, loads.purge(same, false, Optional.empty(), 0).version());
+    assertTrue(Files.exists(file));
+
+    purge(false);
+    assertFalse(Files.exists(file));
+  }
+
   /** Its count lacks the replaced track, and no retained record shows that any more. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
