@@ -252,6 +252,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | [`string_agg` of one long value that a join repeats ends a node](repeated-text-ends-node.md) | `PlannerTest` | 7c53c4d |
 | [Of two genotype columns with one name, the first is loaded](repeated-vcf-column.md) | `MisreadRegionsTest` | 5945cf6 |
 | [A node's restart fails a load, which blames the user's file](restart-fails-track-upload.md) | `LoaderTest` | 5e6d25f |
+| [A repeat of an old purge deletes the files that a later recovery has set aside](repeated-purge-deletes-files-set-aside.md) | `PurgeTest` | 38258c6 |
 | [`restart` takes a node out of a cluster that runs 0.2.0, and hangs](restart-strands-a-node-of-an-earlier-release.md) | `LocalClusterTest` | cf6635d |
 | [`restore` exits with 2 though it took effect](restore-exits-2-though-made.md) | `ChangeOnceTest` | 5e6d25f |
 | [A restore fails if a node is drained or restarted while it runs](restore-fails-beside-drain.md) | `CopiesTest` | d062bad |
