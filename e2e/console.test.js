@@ -174,6 +174,8 @@ test("an old version is shown as old, and an admin can pin it", async () => {
   const { stdout, stderr } = await run(launcher, ["versions", "--days", "45"]);
   assert.match(stdout, /^1\t20\S+\tlink-1$/m);
   assert.match(stderr, /newest 10, those of the last 45 days/);
+  const alone = await run(launcher, ["versions", "--keep", "11"]);
+  assert.match(alone.stderr, /newest 11, and the pinned ones/);
   const kept = await run(launcher, ["versions", "--keep", "12", "--days", "45"]);
   assert.match(kept.stderr, /newest 12, those of the last 45 days/);
 

@@ -55,6 +55,18 @@ And after the last changes to the planner and to replies, with `437a0f6`. Each o
 | a satellite | 5.96, 5.65, 5.03 | 5.20, 5.43, 4.86 | 0.92 |
 | CPU seconds of the whole run | 242, 236, 242 | 246, 257, 252 | 1.04 |
 
+And after the change to how a query's numbers are read, with `bf9021f`.
+
+| | 0.2.0 | `bf9021f` | medians |
+| --- | --- | --- | --- |
+| wait at 500 a second, p50, ms | 1.55, 1.57, 1.45 | 1.55, 1.78, 1.70 | 1.10 |
+| the same, p99 | 9.85, 10.50, 8.44 | 10.06, 10.69, 10.18 | 1.03 |
+| CPU ms, a single motif in promoters | 5.05, 4.19, 4.61 | 4.29, 4.63, 4.12 | 0.93 |
+| a repeat in promoters | 5.32, 4.34, 4.53 | 4.95, 5.49, 5.61 | 1.21 |
+| a repeat in genes | 12.54, 8.66, 9.71 | 10.28, 10.57, 10.74 | 1.09 |
+| a satellite | 5.52, 6.39, 5.80 | 7.68, 5.78, 5.69 | 1.00 |
+| CPU seconds of the whole run | 253, 245, 246 | 251, 258, 252 | 1.02 |
+
 An earlier comparison, with `a8e0080`, gave these CPU ms, again 0.2.0 first:
 
 | | 0.2.0 | `a8e0080` |

@@ -7,6 +7,7 @@ One entry for each bug that was found in 0.2.0 or in the fixes that led to 0.3.0
 | bug | tests | commit |
 | --- | --- | --- |
 | [A backup holds removed samples until a purge](backup-holds-removed-samples.md) | `PurgeTest` | dcfd46d |
+| [Very many correlated subqueries in a `HAVING` cannot be compiled](compiled-row-has-too-many-columns.md) | `StandardMeaningTest` | cd45e02 |
 | [One dead voter blocks a restart of everything](kb19-dead-voter-blocks-restart.md) | `OwnPastTest` | 07cf372 |
 | [A node whose reads hang stands still and does not end](kb9-hung-read-keeps-node-alive.md) | `HungDiskTest` | 01079ca |
 | [A new node sets files aside for a leap that came before it](new-node-sets-files-aside.md) | `CleanUpTest` | cddc45e |

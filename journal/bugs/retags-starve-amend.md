@@ -16,4 +16,6 @@ An independent model-run tester of the core found it on real nodes, with no faul
 
 **Left as it is.** A change that sets tags, or overwrites a track or attribute, still yields to later edits that might clash with it, whichever key they touched.
 
+**Checked.** An independent model-run tester made 364 versions with ten writers, and nothing was undone or lost. Beside two nodes of the build before this fix, an acknowledged edit was lost, since those do not know the new effects and both builds speak protocol 3. No release speaks that protocol without them, so its number was not raised again.
+
 The first two tests failed before the fix.

@@ -10,6 +10,6 @@ An independent model-run tester of the clients found it on real nodes. `count(*)
 
 **Fix.** The shape spells it `1.0`. After `LIMIT` and `OFFSET` it stays as it is, since no division can follow, and PostgreSQL takes it there too.
 
-**Cost.** `mismatches <= 2.` and `round(x, 2.)` are now refused, as they are with `2.0`.
+**Cost.** `mismatches <= 2.`, `round(x, 2.)` and `ROWS 1. PRECEDING` are now refused, as they are with `2.0`.
 
 Two cases of the test failed before the fix.

@@ -170,6 +170,7 @@ class RefusalTest {
           SELECT overlapping(a.locus, b.locus) FROM regions a JOIN regions b ON a.chrom <> b.chrom => different chroms
           SELECT (SELECT max(n) FROM regions g, (samples t CROSS JOIN LATERAL (SELECT chrom_end AS n) x)) FROM regions => without parentheses
           SELECT (SELECT max(n) FROM samples s, (LATERAL (SELECT s.bases AS n) x CROSS JOIN samples t)) FROM samples s => without parentheses
+          SELECT n FROM (SELECT sample FROM samples) s JOIN (regions t JOIN regions r ON r.sample = t.sample CROSS JOIN LATERAL (SELECT r.chrom AS n) x) ON s.sample = t.sample => without parentheses
           SELECT (SELECT max(tag) FROM samples s, (regions r CROSS JOIN UNNEST(s.tags) x(tag))) FROM samples s => without parentheses
           """)
   void mistakeIsExplained(String query, String explanation) {

@@ -88,6 +88,8 @@ class StandardMeaningTest {
           SELECT x.* FROM samples s, LATERAL (SELECT count(*) AS bases FROM regions r WHERE r.sample = s.sample GROUP BY bases) x => 1; 3
           SELECT x.* FROM samples s, LATERAL (SELECT bases, count(*) FROM regions r WHERE r.sample = s.sample GROUP BY bases) x => 10 1; 30 3
           SELECT x.* FROM samples s, LATERAL (SELECT chrom_end / 100 AS chrom_end FROM regions r WHERE r.sample = s.sample GROUP BY chrom_end) x => 0; 0; 0; 0
+          SELECT x.* FROM samples s, LATERAL (SELECT (SELECT max(z.bases) FROM samples z WHERE z.sample = r.who) AS sample, count(*) FROM (SELECT sample AS who FROM regions) r GROUP BY sample) x WHERE s.sample = 'A' => 10 1; 30 3
+          SELECT x.* FROM samples s, LATERAL (SELECT count(*), 7 AS bases FROM regions GROUP BY ROLLUP(bases)) x WHERE s.sample = 'A' => 4 7; 4 null
           SELECT count(*) FROM regions a, samples s JOIN regions b ON b.sample = s.sample AND name = 'g2' => 4
           SELECT count(*) FROM regions a, samples s LEFT JOIN regions b ON b.sample = s.sample AND name = 'g2' => 8
           """)
@@ -442,6 +444,27 @@ class StandardMeaningTest {
   }
 
   @Test
+  @ExpectedToFail
+  void lateralInParenthesesReadsItsOwnJoin() {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT n FROM (SELECT sample FROM samples) s JOIN (samples t CROSS JOIN LATERAL (SELECT t.bases AS n) x) ON t.sample = s.sample",
+        "10; 30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(samples t CROSS JOIN LATERAL (SELECT t.bases AS n) x) JOIN samples s",
+        "samples s JOIN (samples t CROSS JOIN LATERAL (SELECT t.bases AS n) x)",
+        "samples s LEFT JOIN (samples t JOIN samples u USING (bases) CROSS JOIN LATERAL (SELECT u.bases AS n) x)",
+        "samples s JOIN (SELECT * FROM samples u CROSS JOIN LATERAL (SELECT u.bases AS n) x) t"
+      })
+  void lateralReadsItsOwnJoinWhereCalciteFindsTheColumn(String tables) {
+    KnownAnswersTest.assertBothModesGive(
+        "SELECT n FROM " + tables + " ON t.sample = s.sample", "10; 30");
+  }
+
+  @Test
   void lateralWithoutParenthesesReadsAnEarlierTable() {
     KnownAnswersTest.assertBothModesGive(
         "SELECT n FROM samples s JOIN samples t ON t.sample = s.sample CROSS JOIN LATERAL (SELECT s.bases AS n) x",
@@ -486,6 +509,24 @@ class StandardMeaningTest {
         WITH_A_VALUE_THAT_FAILS
             + "SELECT sample FROM v WHERE x::int IN (SELECT contigs + 4 FROM samples) AND sample IN (SELECT sample FROM regions WHERE strand = '+')",
         "A");
+  }
+
+  @Test
+  @ExpectedToFail
+  void havingTakesVeryManyCorrelatedSubQueries() {
+    KnownAnswersTest.assertBothModesGive(
+        """
+        SELECT o.sample, z.* FROM samples o LEFT JOIN LATERAL (
+          SELECT r.score FROM samples s JOIN regions r ON s.sample = r.sample GROUP BY r.score
+          HAVING NOT (
+            coalesce(
+              (SELECT count(*) FROM regions x WHERE x.score IS NOT DISTINCT FROM r.score),
+              (SELECT count(*) FROM regions x WHERE x.score = r.score AND x.chrom_start > 5)) > 3
+            OR (SELECT max(x.chrom_start) FROM regions x WHERE x.score < r.score AND x.sample = o.sample)
+              IN (1, 4, (SELECT count(*) FROM regions x WHERE x.score IS NOT DISTINCT FROM r.score AND x.sample = o.sample)))
+          ORDER BY 1 DESC LIMIT 3) z ON true
+        """,
+        "A 2.0; B null");
   }
 
   @Test

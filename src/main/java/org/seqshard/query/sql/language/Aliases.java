@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.language;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -71,20 +72,23 @@ final class Aliases extends SqlShuttle {
     }
     List<SqlNode> values = valuesCalled(select, name);
     if (values.size() != 1
-        || values.getFirst() instanceof SqlLiteral
-        || Trees.all(values.getFirst())
+        || Trees.own(values.getFirst())
             .anyMatch(
                 part ->
-                    part.isA(SqlKind.QUERY)
-                        || part.getKind() == SqlKind.OVER
+                    part.getKind() == SqlKind.OVER
                         || (part instanceof SqlCall call && Operators.isAggregate(call)))) {
       return key;
     }
     SqlValidatorScope own = validator.getWhereScope(select);
     SqlIdentifier column = validator.column(own, name);
-    return column == null || Validator.scopeOfTable(own, column).equals(own)
-        ? key
-        : Trees.copy(values.getFirst());
+    if (column == null || Validator.scopeOfTable(own, column).equals(own)) {
+      return key;
+    }
+    select.setSelectList(Stars.writtenOut(validator, select));
+    int place =
+        Iterables.indexOf(
+            select.getSelectList(), item -> name.getSimple().equals(SqlValidatorUtil.alias(item)));
+    return SqlLiteral.createExactNumeric("" + (place + 1), name.getParserPosition());
   }
 
   /** Writes out each name that several items have, if they are all one value. */

@@ -317,6 +317,8 @@ final class Converter extends SqlToRelConverter {
         SqlIdentifier qualified = select.scope.fullyQualify(name).identifier;
         SqlNode owner = Validator.scopeOfTable(select.scope, qualified).getNode();
         NestedLateral.checkOuterColumn(name, select.scope, owner);
+        NestedLateral.checkPlace(
+            name, access.getField().getIndex(), (Validator) select.getValidator(), owner);
         selectsOfOuterRows.put(row.id, owner);
       }
       return column;

@@ -1,5 +1,6 @@
 package org.seqshard.query.sql.language;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -27,12 +28,45 @@ final class NestedLateral {
               .anyMatch(
                   join ->
                       isInNestedLateral(column, join) && hasName(inner, join.getLeft(), column))) {
-        throw new Mistake(
-            column,
-            "A LATERAL or UNNEST in a join in parentheses cannot read a table before them. Write the joins without parentheses.");
+        throw refusal(column);
       }
       scope = inner.getParent();
     }
+  }
+
+  /**
+   * Calcite looks for a column of that join's own tables among the first tables of the whole FROM.
+   * That is right only if it lands on the same place.
+   */
+  static void checkPlace(SqlIdentifier column, int found, Validator validator, SqlNode owner) {
+    SqlNode from = owner instanceof SqlSelect select ? select.getFrom() : null;
+    List<SqlJoin> around = joins(from).filter(join -> isInNestedLateral(column, join)).toList();
+    if (around.isEmpty()) {
+      return;
+    }
+    int before = 0;
+    for (SqlNode table : tables(around.getLast().getRight()).toList()) {
+      List<String> names =
+          Objects.requireNonNull(validator.getNamespace(table)).getRowType().getFieldNames();
+      if (column.names.getFirst().equals(validator.nameOf(table))
+          && before + names.indexOf(column.names.getLast()) == found) {
+        return;
+      }
+      before += names.size();
+    }
+    throw refusal(column);
+  }
+
+  private static Stream<SqlNode> tables(SqlNode tables) {
+    return tables instanceof SqlJoin join
+        ? sides(join).flatMap(NestedLateral::tables)
+        : Stream.of(tables);
+  }
+
+  private static Mistake refusal(SqlIdentifier column) {
+    return new Mistake(
+        column,
+        "In a join in parentheses after another table, a LATERAL or UNNEST cannot read this column. Write the joins without parentheses, or as a subquery.");
   }
 
   private static Stream<SqlJoin> joins(@Nullable SqlNode tables) {
